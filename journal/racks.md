@@ -36,6 +36,34 @@ Each machine asked the next ones until it had a quorum, which in racks of 40 is 
 A new member goes to the rack with the fewest. If one rack still has three, a sixth voter is added elsewhere, and one of the three is removed. A job's first commit waits for that.
 A ledger whose only voter fell silent before it had grown used to be kept for ever. It is now given up too, unless the job has two hosts.
 
+## Two racks, or nothing commits
+
+One of two racks used to go on alone after a wait, and what it saved was lost with it. Three more bugs came from the folder that the other rack then had to keep while it was refilled.
+
+| Option | |
+|---|---|
+| Wait for a while, warn, and go on, as before | Breaks promise 1 after one failure, and the warning is read afterwards. |
+| Block a generation that has one rack if the last commit had two | A prototype of one line. It misses the first commit, and an opening whose witnesses are one rack's, which counts as a commit in one. Slurm's racks would also stop counting once a loss had made them uneven. |
+| Keep a flag "has had two racks" on every disk | It needs a way to be cleared, and a rule for a host that is added in a second rack. |
+| **No generation whose machines share a rack commits. The opening judges which racks count.** | Chosen. Nothing is kept on the disks. |
+
+The opening goes by the listed hosts. A silent one is in the rack that it last worked in, and one that nobody knows is a rack by itself. So an opening in the middle of a job comes to the same verdict.
+A rack that all listed hosts share says nothing, and is ignored. That is both how to do without racks, and how `--rebuild-ledger` goes on in one rack once the other is gone for good.
+
+A job with one host outside its other rack would stop at that host's loss, so such a start is refused. A job may still come to that by a loss or a drain, and `status` then says that it survives nothing.
+
+**The cost.** Two racks no longer outlast one of them without an operator, even if they are only Slurm's. With `--new`, hosts that all name one rack wait for the silent ones, which may be in another.
+
+## Devices
+
+A host's disk may be a volume of a server that holds the others' too. Comparing the devices' WWIDs would not show that, since two volumes of one server differ.
+So a launcher follows its folders down through sysfs, past partitions, device-mapper, md, Btrfs and loop devices, and asks the operator about whatever is not plainly inside the host (`launcher/hosts/medium.h`).
+Refusing every loop device would have hit images on local disks, which share nothing. One that covers only a part of its file is asked about. ZFS does not show its devices, so it is asked about too.
+
+A virtual machine's disk looks like a local one, and nothing inside shows its server. That server's loss is the loss of several machines, which no job without racks is promised to survive.
+
+A store in memory passed without a word, and a loss of power would have erased every commit. It is now refused on several hosts, unless `EPOCHARRAY_STORE_IN_MEMORY` is set.
+
 ## What is left
 
 - A store that has no commit yet can't be opened without a host. So a rack that is lost before such a job's workers start takes `--new`.

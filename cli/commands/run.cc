@@ -40,7 +40,7 @@ void add_host_options(CLI::App& app, HostOptions& hosts, JobOptions& options) {
   app.add_option("--hosts", hosts.hosts, "Such as a,b,node[01-16]; srun and mpirun know them");
   app.add_option("--host", hosts.self, "This host; one that is not listed joins the running job");
   app.add_option("--rack", worker.rack,
-                 "This host's rack; two copies never share one while there is another. Under srun "
+                 "This host's rack; two copies never share one, unless all hosts do. Under srun "
                  "it comes from Slurm's topology")
       ->check(is_name())
       ->type_name("NAME");

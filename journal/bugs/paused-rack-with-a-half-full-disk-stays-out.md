@@ -15,5 +15,7 @@ To keep the unchanged extents would be better than both. It needs a round that c
 
 **Cost.** If the other rack is lost during such a refill, no older commit is left to go back to.
 
-**Undone,** with its test, so the bug is [still open](../../tests/known_bugs/paused-rack-with-a-half-full-disk-stays-out/README.md). The fix traded a stop for a loss: a rack that returns must keep its old copies until it has new ones.
+**Undone,** with its test, so the bug stayed open. The fix traded a stop for a loss: a rack that returns must keep its old copies until it has new ones.
 What is left to try is to give up each old extent only once its new copy is saved.
+
+**Ended** when [one of two racks stopped committing alone](what-one-rack-saves-alone-is-lost-with-it.md). A rack that returns has then missed nothing, and sets nothing aside.

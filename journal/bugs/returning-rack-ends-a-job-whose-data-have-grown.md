@@ -13,5 +13,7 @@ Any worker can see that condition, which matters, since the error may reach a wr
 
 **Cost.** A disk that is too small even so fails the job one attempt later. If the other rack is lost during the rest of the refill, no older commit is left.
 
-**Undone,** with its test, so the bug is [still open](../../tests/known_bugs/returning-rack-ends-a-job-whose-data-have-grown/README.md). The fix traded a stop for a loss: a rack that returns must keep its old copies until it has new ones.
+**Undone,** with its test, so the bug stayed open. The fix traded a stop for a loss: a rack that returns must keep its old copies until it has new ones.
 What is left to try is to give up each old extent only once its new copy is saved.
+
+**Ended** when [one of two racks stopped committing alone](what-one-rack-saves-alone-is-lost-with-it.md). A rack that returns has then missed nothing, and sets nothing aside.

@@ -88,8 +88,6 @@ class Disk {
   /// Durably moves all files out of the way, in one step, and puts empty ones in their places. No
   /// write may be under way. `epoch` becomes part of the old files' path.
   virtual void set_aside(uint64_t epoch, std::function<void(SetAside)> done) = 0;
-  /// Removes files that were set aside, in the background. If that fails, they stay.
-  virtual void discard(const std::string& /*path*/) {}
 
   /// A full file system, or one that has reached its quota, gives `std::errc::no_space_on_device`.
   /// The Disk does not limit the number of requests: the caller's supply of buffers does.

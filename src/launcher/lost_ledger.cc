@@ -42,6 +42,9 @@ constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
      "machines are back with their disks"},
     {"but only machine", kMachinesAreBack},
     {kTooFewMachines, kMachinesAreBack},
+    {kTooFewRacks,
+     "If the other hosts are gone for good, start this rack's with --rebuild-ledger, and only them "
+     "in --hosts. Once the others are back"},
     {kTooFewListedHosts, "Otherwise, once those hosts are back"},
     {"can neither work with", kMachinesAreBack},
     {"has the store's last commit", kMachinesAreBack},

@@ -3,6 +3,6 @@ ea_library(recovery
   DEPENDS ea_fetch ea_membership ea_metadata)
 
 ea_library(reopen
-  SOURCES reopen/disk_summary.cc reopen/opening.cc reopen/present_names.cc
-           reopen/reopen_plan.cc
+  SOURCES reopen/disk_summary.cc reopen/job_racks.cc reopen/opening.cc
+           reopen/present_names.cc reopen/reopen_plan.cc
   DEPENDS ea_metadata ea_platform)

@@ -27,6 +27,8 @@ Margin margin_of(const wire::LedgerRecord& record, uint64_t epoch) {
       can_be_found_without_any(racks, members, record) &&
       std::ranges::any_of(members, [](const wire::Machine& each) { return !each.rack().empty(); }))
     return Margin::rack;
+  const auto is_single = [](const std::vector<int>& rack) { return rack.size() == 1; };
+  if (racks.size() == 2 && std::ranges::any_of(racks, is_single)) return Margin::nothing;
   MachineList singles = members;
   for (wire::Machine& machine : singles) machine.clear_rack();
   const bool outlasts_machine = quorums.outlast_any_rack(singles) &&

@@ -1,25 +1,16 @@
 #include "rpc/racks.h"
 
-#include <algorithm>
 #include <map>
-#include <set>
 
 namespace epocharray {
-namespace {
 
-/// The other racks' machines then hold a quarter more than an even share.
-constexpr double kLargestShareOfAHintedRack = 0.6;
-
-bool are_too_uneven(const MachineList& machines) {
-  const std::vector<std::vector<int>> racks = group_by_rack(machines);
-  const size_t fullest = std::ranges::max(racks, {}, [](auto& rack) { return rack.size(); }).size();
-  // Two machines that are racks by themselves are then a quorum, so after a reboot the store would
-  // not open without either of them.
-  const bool hangs_on_two = racks.size() == 3 && fullest > 1 && machines.size() - fullest == 2;
-  return hangs_on_two || double(fullest) / machines.size() > kLargestShareOfAHintedRack;
+wire::Machine machine_of(const wire::Identity& identity) {
+  wire::Machine machine;
+  machine.set_name(identity.machine());
+  machine.set_rack(identity.rack());
+  machine.set_is_rack_a_hint(identity.is_rack_a_hint());
+  return machine;
 }
-
-}  // namespace
 
 std::vector<std::vector<int>> group_by_rack(const MachineList& machines) {
   std::vector<std::vector<int>> racks;
@@ -34,12 +25,17 @@ std::vector<std::vector<int>> group_by_rack(const MachineList& machines) {
   return racks;
 }
 
-void drop_uneven_hints(MachineList& machines) {
-  if (std::ranges::none_of(machines, &wire::Machine::is_rack_a_hint) || !are_too_uneven(machines))
-    return;
+bool share_one_rack(const MachineList& machines) {
+  return machines.size() > 1 && group_by_rack(machines).size() == 1;
+}
+
+MachineList with_counted_racks(MachineList machines, const wire::LedgerRecord& record) {
   for (wire::Machine& machine : machines) {
-    if (machine.is_rack_a_hint()) machine.clear_rack();
+    if (machine.rack() == record.ignored_rack() ||
+        (machine.is_rack_a_hint() && !record.counts_rack_hints()))
+      machine.clear_rack();
   }
+  return machines;
 }
 
 MachineList machines_of_members(const wire::LedgerRecord& record) {
@@ -48,24 +44,9 @@ MachineList machines_of_members(const wire::LedgerRecord& record) {
     if (member.is_leaving()) continue;
     const wire::Identity& identity = record.identities().at(int(member.worker()) - 1);
     if (!machines.empty() && machines.rbegin()->name() == identity.machine()) continue;
-    wire::Machine& machine = *machines.Add();
-    machine.set_name(identity.machine());
-    machine.set_rack(identity.rack());
-    machine.set_is_rack_a_hint(identity.is_rack_a_hint());
+    *machines.Add() = machine_of(identity);
   }
-  drop_uneven_hints(machines);
-  return machines;
-}
-
-bool is_down_to_one_rack(const wire::LedgerRecord& record) {
-  std::set<std::string_view> racks;
-  for (const wire::Member& member : record.members()) {
-    if (!member.is_leaving()) racks.insert(record.identities().at(int(member.worker()) - 1).rack());
-  }
-  if (racks.size() != 1 || racks.contains("")) return false;
-  const auto before =
-      std::ranges::count(record.commit_machines(), *racks.begin(), &wire::Machine::rack);
-  return before > 0 && before < record.commit_machines_size();
+  return with_counted_racks(std::move(machines), record);
 }
 
 }  // namespace epocharray

@@ -9,17 +9,19 @@ namespace epocharray {
 
 using MachineList = google::protobuf::RepeatedPtrField<wire::Machine>;
 
+wire::Machine machine_of(const wire::Identity& identity);
+
 /// The places in the list of each rack's machines.
 std::vector<std::vector<int>> group_by_rack(const MachineList& machines);
 
-/// A scheduler may give a job fifteen hosts in one rack and one in another, which would then hold a
-/// copy of everything. So if the racks are that uneven, this forgets those that are only hints.
-void drop_uneven_hints(MachineList& machines);
+/// Whether there are several machines, and one rack has them all.
+bool share_one_rack(const MachineList& machines);
+
+/// Clears the racks that do not count in the record's job. Those machines are racks by themselves.
+MachineList with_counted_racks(MachineList machines, const wire::LedgerRecord& record);
 
 /// The machines that make the generation's commits: those of its members, less the leavers. They
 /// are in the members' order, with the racks that count.
 MachineList machines_of_members(const wire::LedgerRecord& record);
-/// Whether those machines lie in one rack, and the last commit's did not.
-bool is_down_to_one_rack(const wire::LedgerRecord& record);
 
 }  // namespace epocharray

@@ -232,13 +232,6 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
 
 Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   if (!rounds_.parent()) scope_.spawn(confirm_drains(ledger_, stamp().generation));
-  if (!rounds_.parent() && is_down_to_one_rack(record)) {
-    context_.log(
-        LogLevel::warning,
-        fmt::format(
-            "only rack {} is left. Until another joins, what is saved has both of its copies there",
-            context_.settings.rack));
-  }
   durable_state_.note_confirmed();
   context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =

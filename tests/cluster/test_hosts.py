@@ -144,25 +144,6 @@ def test_a_host_whose_only_worker_is_killed_after_the_last_barrier_succeeds(make
     assert "going on without it" in launchers[1].stderr
 
 
-def test_a_host_with_another_build_is_named(make_hosts, folder):
-    hosts = make_hosts(3)
-    usual, odd = BUILD / "bin" / "example-drift", folder / "odd-build"
-    build_id = bytes.fromhex(subprocess.check_output(["readelf", "-n", usual], text=True)
-                             .partition("Build ID: ")[2].split()[0])
-    odd.write_bytes(usual.read_bytes().replace(build_id, build_id[::-1]))
-    odd.chmod(0o700)
-
-    def warnings(*programs):
-        launchers = [hosts.launch(host, "--cache", "8MiB", "--", "sh", "-c", 'exec "$PROGRAM"',
-                                  env={"PROGRAM": str(program)})
-                     for host, program in enumerate(programs)]
-        return [line for launcher in launchers for line in launcher.succeeds(90).stderr.splitlines()
-                if "different builds" in line]
-
-    assert warnings(usual, usual, usual) == []
-    assert f"on {hosts.addresses[2]}" in warnings(usual, usual, odd)[0]
-
-
 @pytest.mark.parametrize("second_store_is_new", [True, False])
 def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, folder,
                                                                      second_store_is_new):

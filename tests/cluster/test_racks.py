@@ -1,6 +1,5 @@
 """Jobs that lose a whole rack, with its disks."""
 import json
-import shutil
 import signal
 
 import pytest
@@ -44,7 +43,9 @@ def test_a_store_gets_racks_from_slurm_and_loses_the_one_that_is_listed_first(ma
 
     destroy(job, 0, 1, 2)
     job.goes_on()
-    wait_for_margin(job, 5, "machine")
+    repaired = status_of(job.hosts, 5)["epoch"] + 3
+    wait_until(lambda: status_of(job.hosts, 5)["epoch"] > repaired, "more commits")
+    assert status_of(job.hosts, 5)["survives"] == "nothing"  # The racks still count: c is needed.
     job.stop()
     assert "new ledger" not in job.launchers[5].stderr
     run("export", "points", folder / "after.npy", on=[3, 4, 5])
@@ -64,53 +65,80 @@ def test_a_rack_takes_the_ledger_with_it(make_hosts, folder):
     job.stop()
 
 
-@pytest.mark.parametrize("is_other_lost", [False, True])
-def test_a_rack_that_returns_keeps_its_old_copies_until_it_has_new_ones(
-        make_hosts, folder, is_other_lost):
-    hosts = make_hosts(5)
-    job, rack = Fresh(hosts, folder), [3, 4]
-
-    def launch(*words, on=range(5)):
-        return [hosts.launch(host, "--rack", "aaabb"[host], "--failure-timeout", 2, *words,
-                             among=on) for host in on]
-
-    def export(name, *options, **where):
-        return launch(*options, "--", EPOCHARRAY, "export", "points", folder / name, **where)
-
-    def kept():
-        return [old for host in rack
-                for old in hosts.launcher_folder(host).glob("set-aside/*/worker-0")]
-
-    generate = "generate", "uniform", "-n", 1_000_000, "--array", "points"
-    for each in launch("--", EPOCHARRAY, *generate):
-        each.succeeds(90)
-    for each in export("before.npy"):
-        each.succeeds(90)
-    for host, name in enumerate("aaabb"):
-        job.launch(host, options=("--rack", name, "--unavailable-timeout", 20), failure_timeout_s=2)
+def down_to_one_host_in_rack_b(make_hosts, folder, *options):
+    job = Committing(make_hosts(5), folder)
+    for host, rack in enumerate("aaabb"):
+        job.launch(host, options=("--rack", rack, *options), failure_timeout_s=2)
     job.goes_on()
-    for host in rack:
-        hosts.signal(host, signal.SIGSTOP)
-    for _ in range(4):
-        job.goes_on(0, 1, 2)
-    for host in rack:
-        hosts.narrow_link(host, 10)
-    for host in rack:
-        hosts.signal(host, signal.SIGCONT)
-    wait_until(kept, "an old folder", timeout_s=90)
-    assert "only rack a is left" in job.launchers[0].stderr
-    if not is_other_lost:
+    job.wait_for_voters(range(5))
+    job.destroy(4)
+    for _ in range(3):
         job.goes_on()
-        wait_until(lambda: not kept(), "the old folders to go")
-        return job.stop()
+    wait_for_margin(job, 0, "nothing")
+    return job
 
-    hosts.crash(*range(5))
-    for old in kept():
-        shutil.rmtree(old.parents[2] / old.name, ignore_errors=True)
-        old.rename(old.parents[2] / old.name)
-    for each in export("after.npy", "--rebuild-ledger", on=rack):
-        each.succeeds(90)
-    assert (folder / "after.npy").read_bytes() == (folder / "before.npy").read_bytes()
+
+def test_one_of_two_racks_waits_for_the_other_which_keeps_its_copies(make_hosts, folder):
+    job = down_to_one_host_in_rack_b(make_hosts, folder)
+    job.hosts.signal(3, signal.SIGSTOP)
+    job.launchers[0].wait_for_output("only hosts of rack a are here")
+    job.hosts.signal(3, signal.SIGCONT)
+    job.goes_on()
+    job.stop()
+    assert not list(job.hosts.launcher_folder(3).glob("set-aside/*"))
+
+
+def test_nothing_is_saved_or_opened_in_one_of_two_racks_until_the_operator_says_so(
+        make_hosts, start, folder):
+    impatient = "--unavailable-timeout", 8
+    job = down_to_one_host_in_rack_b(make_hosts, folder, *impatient)
+    hosts, rack = job.hosts, [0, 1, 2]
+    hosts.crash(3)
+    for host in rack:
+        assert job.launchers[host].wait(90) == 1 and "two racks" in job.launchers[host].cause
+    assert "--rebuild-ledger" in job.launchers[0].cause
+
+    def epoch_on(host):
+        return start("ls", "--json", "--dir", hosts.folder(host)).succeeds().result()["epoch"]
+
+    # Rack b may have only prepared a commit whose sync has not returned.
+    last = epoch_on(0)
+    assert last - epoch_on(3) <= 1
+
+    for among in range(5), rack:
+        job.launch(*rack, among=among, options=("--rack", "a", *impatient))
+        job.launchers[0].wait_for_output("only hosts of rack a answer")
+        hosts.crash(*rack)
+    assert epoch_on(0) == last
+    job.launchers.clear()
+    job.launch(*rack, among=rack, options=("--rack", "a", "--rebuild-ledger"))
+    job.goes_on()
+    job.stop()
+
+
+def test_a_start_is_refused_if_one_hosts_loss_would_leave_one_rack(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    for host, rack in enumerate("aab"):
+        job.launch(host, options=("--rack", rack))
+    for launcher in job.launchers.values():
+        assert launcher.wait(60) == 2
+        assert f"{job.hosts.addresses[2]} is the only host outside rack a" in launcher.cause
+    job.launch(0, 1, 2, options=("--rack", "a"))
+    job.goes_on()
+    wait_for_margin(job, 0, "machine")
+    job.destroy(2)
+    job.goes_on()
+    job.stop()
+
+
+def test_the_last_host_of_the_second_rack_is_not_drained(make_hosts, folder):
+    job = job_in_racks(make_hosts(4), folder, "aabb")
+    job.hosts.drain(3).succeeds(90)
+    job.launchers.pop(3).succeeds(90)
+    refused = job.hosts.drain(2)
+    assert refused.wait(90) == 1 and "only one rack would stay" in refused.cause
+    job.goes_on()
+    job.stop()
 
 
 def job_in_racks(hosts, folder, racks, failure_timeout_s=2):
@@ -160,25 +188,6 @@ def test_a_rack_is_lost_before_the_others_know_that_a_leaver_has_no_vote(make_ho
     job.goes_on(*left)
     destroy(job, 0, 1, leaver)
     job.goes_on()
-    job.goes_on()
-    job.stop()
-
-
-def test_an_added_host_that_would_block_the_job_waits_for_a_listed_one(make_hosts, folder):
-    job = job_in_racks(make_hosts(5), folder, "aaab")
-    job.wait_for_voters([0, 1, 2, 3])
-    job.destroy(3)
-    for _ in range(3):
-        job.goes_on()
-    add(job, 4, "c", among=range(4))
-    wait_until(lambda: "joins once listed hosts" in job.launchers[4].stderr, "its warning")
-    # It registers in the view change that this starts.
-    for pid in job.hosts.pids(2, "commit_probe"):
-        send(pid, signal.SIGKILL)
-    for _ in range(3):
-        job.goes_on(0, 1, 2)
-    assert "won" not in job.launchers[4].stdout
-    add(job, 3, "b", among=range(4))
     job.goes_on()
     job.stop()
 

@@ -11,8 +11,8 @@ ea_test(file_disk_test SOURCES platform/disk/file_disk_test.cc DEPENDS ea_platfo
 ea_test(https_test SOURCES platform/https/guarded_port_test.cc DEPENDS ea_https)
 ea_test(io_test SOURCES io/buffer_pool_test.cc platform/loop/real_loop_test.cc io/task_test.cc
         DEPENDS ea_platform)
-ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/ports_test.cc
-        DEPENDS ea_hosts)
+ea_test(hosts_test SOURCES launcher/hosts/host_list_test.cc launcher/hosts/medium_test.cc
+        launcher/hosts/ports_test.cc DEPENDS ea_hosts)
 ea_test(ledger_test SOURCES ledger/backends/contract_test.cc
         ledger/backends/damaged_member_test.cc ledger/backends/etcd_ledger_test.cc
         ledger/backends/ledger_folder_test.cc
@@ -64,7 +64,7 @@ ea_test(health_test SOURCES cluster/health/judge_test.cc ledger/record/sick_leav
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)
-ea_test(reopen_test COMPUTES SOURCES recovery/reopen/opening_test.cc
+ea_test(reopen_test COMPUTES SOURCES recovery/reopen/job_racks_test.cc recovery/reopen/opening_test.cc
         recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)
 ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspection/store_test.cc
         DEPENDS ea_inspection)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/reach.h"
+#include "cluster/membership/registrar.h"
 #include "cluster/membership/timeouts.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/listed_hosts.h"
@@ -22,6 +23,11 @@ constexpr size_t kMostUnreachedNamed = 8;
 
 Task<> Joiner::ask_to_join() {
   const Generation generation{ledger_.record().generation()};
+  if (ledger_.record().build() != context_.settings.build) {
+    // If the members are dead, this worker is of the next job, which may have another build.
+    if (members_have_answered()) throw UsageError(kOtherBuild);
+    co_return;
+  }
   back_off_if_excluded();
   if (find_sick_leave(ledger_.record(), context_.settings.machine) != nullptr ||
       must_wait_for_listed_host())

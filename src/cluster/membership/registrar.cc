@@ -33,7 +33,7 @@ std::string describe_odd_builds(std::span<const wire::Registration> registration
     text += fmt::format("; {:08x} on {}", build, *names.begin());
     if (names.size() > 1) text += fmt::format(" and {} more", names.size() - 1);
   }
-  return text;
+  return text + ". Give all hosts the same program and the same epocharray";
 }
 
 }  // namespace
@@ -130,8 +130,7 @@ Task<> Registrar::try_finishing() {
   const uint64_t generation = view_change_.generation;
   std::vector<wire::Registration> registrations = co_await ledger_.registrations(generation);
   const Settings& settings = context_.settings;
-  const std::vector<wire::Registration> joining =
-      eligible(ledger_.record(), registrations, settings);
+  std::vector<wire::Registration> joining = eligible(ledger_.record(), registrations, settings);
   const Time now = context_.loop.now();
   view_change_.next_look = now + window() * finishing_order() / kSlotsPerWindow;
   if (joining.empty()) {
@@ -156,7 +155,7 @@ Task<> Registrar::try_finishing() {
   const bool is_complete =
       all_registered(ledger_.record(), registrations, settings) ||
       all_registered_but(given_up_member(), ledger_.record(), registrations, settings);
-  if (!waited && !is_complete) co_return tell_of_wait_for_rack(registrations);
+  if (!waited && !is_complete) co_return;
 
   if (std::string why = why_wait(ledger_.record(), joining, settings); !why.empty()) {
     if (is_complete) co_return co_await turn_all_away(joining, std::move(why));
@@ -167,6 +166,9 @@ Task<> Registrar::try_finishing() {
     view_change_.obstacle = std::move(why);
     co_return;
   }
+  leave_out_other_builds(joining);
+  if (std::string why = describe_odd_builds(joining); !why.empty())
+    co_return co_await turn_all_away(joining, std::move(why));
   if (const size_t missing = count_missing_workers(ledger_.record(), joining, settings);
       missing > 0 && !continues_job(ledger_.record(), registrations, settings)) {
     context_.log(LogLevel::warning,
@@ -175,21 +177,19 @@ Task<> Registrar::try_finishing() {
   }
   const std::string refusal = co_await finish(joining, std::set<uint64_t>());
   if (!refusal.empty()) co_return co_await finish_without_newcomers(joining, refusal);
-  if (const std::string odd = describe_odd_builds(joining); !odd.empty())
-    context_.log(LogLevel::warning, odd);
 }
 
-void Registrar::tell_of_wait_for_rack(std::span<const wire::Registration> registrations) {
-  if (view_change_.has_told_of_rack || context_.loop.now() - view_change_.since < 2 * window() ||
-      !continues_job(ledger_.record(), registrations, context_.settings) ||
-      !awaits_second_rack(ledger_.record(), registrations))
-    return;
-  view_change_.has_told_of_rack = true;
-  context_.log(
-      LogLevel::warning,
-      fmt::format(
-          "only rack {} is here. Waiting for the other, for up to half of --unavailable-timeout",
-          context_.settings.rack));
+/// The build of a job is that of its surviving members, if it has any.
+void Registrar::leave_out_other_builds(std::vector<wire::Registration>& joining) const {
+  const Record& record = ledger_.record();
+  std::set<uint64_t> members;
+  for (const wire::Member& member : record.members()) members.insert(member.process());
+  const auto survives = [&](const wire::Registration& each) {
+    return members.contains(each.member().process());
+  };
+  if (std::ranges::none_of(joining, survives)) return;
+  if (context_.settings.build != record.build()) throw UsageError(kOtherBuild);
+  std::erase_if(joining, [&](const auto& each) { return each.build() != record.build(); });
 }
 
 Task<std::string> Registrar::finish(std::vector<wire::Registration> registrations,
@@ -199,6 +199,7 @@ Task<std::string> Registrar::finish(std::vector<wire::Registration> registration
       return false;
     }
     finish_view_change(record, registrations, context_.settings, context_.loop.random());
+    record.set_build(context_.settings.build);
     for (const uint64_t launch : launches_without_room) record.add_launches_without_room(launch);
     return true;
   };

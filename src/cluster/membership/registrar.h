@@ -6,6 +6,10 @@
 
 namespace epocharray {
 
+constexpr const char* kOtherBuild =
+    "this worker runs another build than the job's workers do, and might not give the same "
+    "answers. Give this host the same program and the same epocharray as the others";
+
 /// The worker posts a registration beside the ledger's record. Any worker that has registered may
 /// read all registrations and finish the view change. It does so once all expected workers have
 /// registered, or the window for the missing ones has passed.
@@ -36,15 +40,14 @@ class Registrar {
     size_t arrivals = 0;
     std::string obstacle;
     bool is_launcher_gone = false;  ///< That of the member whose crash has started it.
-    bool has_told_of_rack = false;
   };
 
   wire::Registration own_registration(bool has_commit) const;
   Duration time_to_first_look() const;
-  void tell_of_wait_for_rack(std::span<const wire::Registration> registrations);
   Task<> watch_launcher_of(std::string address);
   const wire::Member* given_up_member() const;
   Task<> try_finishing();
+  void leave_out_other_builds(std::vector<wire::Registration>& joining) const;
   /// Returns why the ledger has refused that list, if it has.
   Task<std::string> finish(std::vector<wire::Registration> registrations,
                            std::set<uint64_t> launches_without_room);

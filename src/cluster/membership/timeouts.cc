@@ -59,12 +59,7 @@ Duration recovery_window(const wire::LedgerRecord& record,
   // The job has lost its ledger, and all of its workers are starting again.
   if (record.members().empty()) return window + 2 * settings.failure_timeout;
   if (machines_with_missing_members(record, names_in(registrations)) <= 1) return window;
-  const Duration for_rack = awaits_second_rack(record, registrations)
-                                ? settings.unavailable_timeout / 2
-                                : Duration::zero();
-  return std::max(
-      for_rack,
-      window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers)));
+  return window * std::max<int>(1, std::bit_width(unsigned(record.members_size()) / kFewWorkers));
 }
 
 }  // namespace
@@ -105,22 +100,6 @@ size_t count_missing_workers(const wire::LedgerRecord& record,
       std::max(silent, lack(expected_machines(record, settings), missing_by_host.size()));
   for (const auto& [host, workers] : missing_by_host) missing += std::max<int64_t>(workers, 0);
   return missing;
-}
-
-bool awaits_second_rack(const wire::LedgerRecord& record,
-                        std::span<const wire::Registration> registrations) {
-  MachineNames present;
-  std::set<std::string_view> racks;
-  for (const wire::Registration& each : registrations) {
-    if (each.identity().rack().empty() || each.identity().is_rack_a_hint()) return false;
-    present.insert(each.identity().machine());
-    racks.insert(each.identity().rack());
-  }
-  if (racks.size() != 1) return false;
-  for (const wire::Machine& machine : record.commit_machines()) racks.insert(machine.rack());
-  const Quorums quorums(record.commit_machines());
-  return racks.size() > 1 && quorums.without(present).size() > 1 &&
-         quorums.is_quorum(present, present);
 }
 
 bool all_registered(const wire::LedgerRecord& record,

@@ -17,10 +17,6 @@ Duration silence_timeout(const wire::LedgerRecord& record, const Settings& setti
 size_t count_missing_workers(const wire::LedgerRecord& record,
                              std::span<const wire::Registration> registrations,
                              const Settings& settings);
-/// Whether these workers could go on, but would keep both copies in one rack where the last commit
-/// had two. The view change then waits longer. The loss of a single machine never holds a job up.
-bool awaits_second_rack(const wire::LedgerRecord& record,
-                        std::span<const wire::Registration> registrations);
 
 /// Whether the view change has nobody left to wait for.
 bool all_registered(const wire::LedgerRecord& record,

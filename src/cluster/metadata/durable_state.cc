@@ -2,25 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "ledger/record/quorum.h"
-
 namespace epocharray {
-namespace {
-
-/// Whether racks count in this generation, and all copies of `commit` lie in one other than `rack`.
-bool lies_in_one_other_rack(const Metadata& commit, const wire::LedgerRecord& record,
-                            std::string_view rack) {
-  std::set<std::string_view> racks;
-  WorkerId worker = WorkerId::none;
-  for (const wire::Identity& identity : record.identities()) {
-    worker = next(worker);
-    if (commit.map().tally().held(worker) > 0) racks.insert(identity.rack());
-  }
-  return racks.size() == 1 && !racks.contains("") && !racks.contains(rack) &&
-         std::ranges::count(machines_of_members(record), *racks.begin(), &wire::Machine::rack) > 0;
-}
-
-}  // namespace
 
 DurableState::DurableState(Context& context, std::unique_ptr<Store> store, uint32_t block_bytes,
                            Reached reached)
@@ -126,25 +108,13 @@ bool DurableState::is_written_by_present_job(const wire::LedgerRecord& record) c
   return !is_undone(record.incarnation(), commit) && commit.stamp.epoch > job_began_at_;
 }
 
-Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& record,
-                                                      const Metadata& later) {
-  if (!is_written_by_present_job(record)) {
-    return [&context = context_](const std::string& path) {
-      context.log(LogLevel::warning,
-                  fmt::format("this job did not write the old folder {}, so it is set aside in {}. "
-                              "If no copy of the store needs it, `epocharray discard` frees it",
-                              context.settings.data_folder, path));
-    };
-  }
-  if (!lies_in_one_other_rack(later, record, context_.settings.rack)) return nullptr;
-  // What an unfinished refill has brought is no whole commit, unlike the folder before it.
-  if (!kept_for_refill_.empty() && store_->committed().epoch == refilled_from_) return nullptr;
-  return [this](const std::string& path) {
-    kept_for_refill_ = path;
-    context_.log(LogLevel::warning,
-                 fmt::format("one rack has both copies of everything. So the old folder {} is set "
-                             "aside in {}, until this host is refilled",
-                             context_.settings.data_folder, path));
+Store::KeepOldFiles DurableState::keeper_of_old_files(const wire::LedgerRecord& record) {
+  if (is_written_by_present_job(record)) return nullptr;
+  return [&context = context_](const std::string& path) {
+    context.log(LogLevel::warning,
+                fmt::format("this job did not write the old folder {}, so it is set aside in {}. "
+                            "If no copy of the store needs it, `epocharray discard` frees it",
+                            context.settings.data_folder, path));
   };
 }
 
@@ -158,8 +128,7 @@ Task<> DurableState::install_snapshot(const wire::LedgerRecord& record, Metadata
   // and the store change together.
   co_await store_->quiesce();
   const bool keeps_blocks = keeps_blocks_for(metadata);
-  Store::KeepOldFiles keep = keeper_of_old_files(record, metadata);
-  refilled_from_ = Epoch{record.commit_epoch()};
+  Store::KeepOldFiles keep = keeper_of_old_files(record);
   metadata.set_ledger(copy_for_disk(record, context_.settings.machine));
   std::string snapshot = metadata.snapshot();  // First, since there may be no memory for it.
   metadata_ = std::move(metadata);
@@ -240,9 +209,6 @@ void DurableState::commit() {
 void DurableState::note_confirmed() {
   store_->confirm_commit();
   if (!std::exchange(is_confirmed_, true) && commits_ > 0) checkpoint_if_wanted();
-  if (!kept_for_refill_.empty() && store_->committed().epoch > refilled_from_ &&
-      metadata_.same_blocks_as().empty())
-    store_->discard_old_files(std::exchange(kept_for_refill_, {}));
 }
 
 void DurableState::checkpoint_if_wanted() {

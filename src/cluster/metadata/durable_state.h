@@ -35,8 +35,8 @@ class DurableState {
   /// If they will be so once what is prepared is committed, this commits it.
   bool keeps_blocks_for(const Metadata& later);
   /// Moves to the record's last commit, with that commit's metadata. No blocks are left, unless
-  /// `keeps_blocks_for` says so. The old files are erased only if `is_written_by_present_job` and
-  /// that commit lies in two racks, and otherwise set aside.
+  /// `keeps_blocks_for` says so. The old files are erased only if `is_written_by_present_job`,
+  /// and otherwise set aside.
   Task<> install_snapshot(const wire::LedgerRecord& record, Metadata metadata);
   /// Says that the present job has made every commit after `epoch`, and returns the earliest such
   /// epoch so far. Only processes remember it, and tell each other. It is on no disk and in no
@@ -79,7 +79,7 @@ class DurableState {
   std::optional<CommitId> prepared() const;
   void check_belongs_to(const wire::LedgerRecord& record) const;
   bool is_written_by_present_job(const wire::LedgerRecord& record) const;
-  Store::KeepOldFiles keeper_of_old_files(const wire::LedgerRecord& record, const Metadata& later);
+  Store::KeepOldFiles keeper_of_old_files(const wire::LedgerRecord& record);
   void drop_prepared();
 
   Context& context_;
@@ -91,9 +91,6 @@ class DurableState {
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   Epoch job_began_at_{context_.settings.job_began_at};
-  /// An old folder that is kept only until a commit after `refilled_from_` has made the repairs.
-  std::string kept_for_refill_;
-  Epoch refilled_from_{};
   bool is_confirmed_ = false;
   bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;

@@ -18,8 +18,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, real_fol
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
                                    binding, member, offer_id, history, is_superseded, offer, listed,
                                    callers, empty_since, proposal, promised, obstacle, has_failed,
-                                   busy, is_at_work, lacks_ledger, generation, epoch, is_welcome,
-                                   job_is_over, is_leaving, age_ms, workers_age_ms)
+                                   refused_job_at_ms, busy, is_at_work, lacks_ledger, generation,
+                                   epoch, is_welcome, job_is_over, is_leaving, age_ms,
+                                   workers_age_ms)
 
 namespace {
 

@@ -112,7 +112,7 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
         began + kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     if (self_.has_failed) {
       // The others need to read why.
-      if (options_.rebuild || !failure_to_create_.empty() ||
+      if (options_.rebuild || self_.refused_job_at_ms != 0 || !failure_to_create_.empty() ||
           peers_.is_contested(peers_.best_known_store()))
         co_await sleep(loop_, kSlowestPoll);
       throw UsageError(self_.obstacle);
@@ -327,6 +327,12 @@ Task<> LedgerAgent::search() {
   const Answers answers = co_await ask(a_few_hosts());
   if (self_.binding.ledger != 0) co_return;  // The ledger has answered meanwhile.
 
+  for (const LauncherStatus& other : answers) {
+    // A refusal from before this launcher was started is of an earlier command.
+    if (other.refused_job_at_ms != 0 && (other.age_ms - other.refused_job_at_ms) * 1ms < age())
+      co_return refuse_job(other.obstacle);
+  }
+
   const uint64_t store = self_.store != 0 ? self_.store : peers_.best_known_store();
   if (is_held_by_another_store(store) || is_held_by_another_copy(answers)) co_return aim_at({});
   const auto first = std::ranges::min_element(answers, comes_before);
@@ -445,6 +451,7 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
     explain_refusal(refusal, others);
   }
   if (!plan || self_.offer_id == 0) co_return;
+  if (!plan->refusal.empty() && !hears_of_ledger) co_return refuse_job(plan->refusal);
   const size_t missed = missed_hosts_.size();
   missed_hosts_.insert(plan->silent.begin(), plan->silent.end());
   // Hosts that have given up for the same reason are not what this one is waiting for.
@@ -518,6 +525,13 @@ bool LedgerAgent::is_due(const OpeningPlan& plan, const Answers& offering) {
 }
 
 std::string LedgerAgent::describe(const OpeningPlan& refused) const {
+  if (!refused.lone_rack.empty()) {
+    return fmt::format(
+        "only hosts of rack {} answer, and a block's two copies must lie in two racks. It waits "
+        "for the launchers on {}{}",
+        refused.lone_rack, fmt::join(refused.silent, ", "),
+        refused.is_new ? "" : ". " + options_.rebuild_advice());
+  }
   std::string sign = peers_.sign_of_a_store(refused.silent);
   if (refused.may_have_rival && !sign.empty()) return sign;
   if (refused.may_have_rival) {
@@ -802,6 +816,11 @@ void LedgerAgent::fail(std::string reason) {
   opener_.withdraw_offer();
   self_.obstacle = std::move(reason);
   changed_.notify_all();
+}
+
+void LedgerAgent::refuse_job(std::string reason) {
+  self_.refused_job_at_ms = 1 + age() / 1ms;
+  fail(std::move(reason));
 }
 
 /// After the grace period a launcher decides by the hosts that did answer. That is safe, because no

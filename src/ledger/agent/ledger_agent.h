@@ -130,6 +130,8 @@ class LedgerAgent {
   void bind(const LedgerBinding& binding);
   void enter(State state);
   void fail(std::string reason);
+  /// Fails, and has the job's other launchers fail too.
+  void refuse_job(std::string reason);
   const LedgerBinding& target() const {
     return self_.binding.ledger != 0 ? self_.binding : heard_of_;
   }

@@ -117,6 +117,8 @@ struct LauncherStatus {
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;
+  /// Its age when it failed for a reason that holds for all hosts of its job. Otherwise 0.
+  int64_t refused_job_at_ms = 0;
   /// Brief summaries of its workers' disks, if it takes part in a rebuild and was asked for them.
   std::vector<std::string> disks;
 
@@ -210,6 +212,10 @@ struct OpeningPlan {
   bool is_new = false;
   /// The store would open, but the `silent` hosts may be running this job on another one.
   bool may_have_rival = false;
+  /// The store would open, but all hosts that answer are in this rack.
+  std::string lone_rack;
+  /// Why the job can't start as it was asked for, however long it waits.
+  std::string refusal;
   uint32_t copyings = 0;
   uint64_t copy_id = 0;
   /// For the operator: the epoch, and what was left out.

@@ -10,10 +10,6 @@ namespace {
 using Drain = wire::Drain;
 using Record = wire::LedgerRecord;
 
-constexpr size_t kFewestMachines = 2;
-constexpr const char* kTooFewWouldStay =
-    "fewer than two machines would stay, and the store keeps two copies";
-
 bool is_under_way(const Drain& drain) {
   return drain.state() == Drain::ASKED || drain.state() == Drain::MOVING;
 }
@@ -34,15 +30,23 @@ bool erase_from(List& list, Condition condition) {
   return list.size() != before;
 }
 
+/// Null if the members that are not being drained can keep a block's two copies apart.
 template <class Members>
-size_t count_staying_machines(const Record& record, const Members& members) {
-  std::set<std::string_view> machines;
-  for (const wire::Member& member : members)
-    machines.insert(member_identity(record, member).machine());
+const char* why_too_few_would_stay(const Record& record, const Members& members) {
+  std::set<std::string_view> counted;
   for (const Drain& drain : record.drains()) {
-    if (drain.state() != Drain::REFUSED) machines.erase(drain.machine());
+    if (drain.state() != Drain::REFUSED) counted.insert(drain.machine());
   }
-  return machines.size();
+  MachineList staying;
+  for (const wire::Member& member : members) {
+    const wire::Identity& identity = member_identity(record, member);
+    if (counted.insert(identity.machine()).second) *staying.Add() = machine_of(identity);
+  }
+  if (staying.size() < 2)
+    return "fewer than two machines would stay, and the store keeps two copies";
+  return share_one_rack(with_counted_racks(std::move(staying), record))
+             ? "only one rack would stay, and a block's two copies must lie in two"
+             : nullptr;
 }
 
 /// Refuses the drain of a listed host that the record's members need, to be found later.
@@ -123,10 +127,10 @@ bool ask_to_drain(Record& record, const std::string& machine, Leave leave) {
   Drain& drain = *drains.Add();
   drain.set_machine(machine);
   drain.set_is_for_good(leave == Leave::for_good);
-  if (record.state() == Record::RUNNING &&
-      count_staying_machines(record, record.members()) < kFewestMachines) {
-    refuse(drain, kTooFewWouldStay);
-  } else if (record.state() == Record::RUNNING) {
+  if (record.state() != Record::RUNNING) return true;
+  if (const char* why = why_too_few_would_stay(record, record.members())) {
+    refuse(drain, why);
+  } else {
     keep_if_listed_and_needed(record, drain);
   }
   return true;
@@ -153,8 +157,9 @@ void apply_drains(Record& record, std::vector<wire::Member>& members) {
   if (drains.empty()) return;
   // Machines may have been lost since the drains were asked for. The latest give way first.
   for (auto drain = drains.rbegin(); drain != drains.rend(); ++drain) {
-    if (count_staying_machines(record, members) >= kFewestMachines) break;
-    if (is_under_way(*drain) || !drain->is_for_good()) refuse(*drain, kTooFewWouldStay);
+    const char* const why = why_too_few_would_stay(record, members);
+    if (why == nullptr) break;
+    if (is_under_way(*drain) || !drain->is_for_good()) refuse(*drain, why);
   }
   record.mutable_members()->Assign(members.begin(), members.end());
   for (auto drain = drains.rbegin(); drain != drains.rend(); ++drain) {

@@ -136,7 +136,10 @@ bool Quorums::may_open(const Answers& answers) const {
 }
 
 std::string why_no_quorum(const wire::LedgerRecord& record) {
-  if (!needs_quorums(record) || record.commit_machines().empty()) return "";
+  if (!needs_quorums(record)) return "";
+  if (const MachineList machines = machines_of_members(record); share_one_rack(machines))
+    return fmt::format("{}, but only hosts of rack {} are here", kTooFewRacks, machines[0].rack());
+  if (record.commit_machines().empty()) return "";
   const auto [members, holders, marked] = attendance_of(record);
   const Quorums quorums(record.commit_machines());
   if (!quorums.may_go_on(members, holders, marked))

@@ -65,6 +65,7 @@ inline bool needs_quorums(const wire::LedgerRecord& record) {
 /// How `why_no_quorum` begins.
 constexpr const char* kTooFewMachines = "too few of the last commit's machines are here to go on";
 constexpr const char* kTooFewListedHosts = "too few of the listed hosts are here to go on";
+constexpr const char* kTooFewRacks = "a block's two copies must lie in two racks";
 
 /// Why the record's members are too few to follow its last commit. Empty if they are enough.
 std::string why_no_quorum(const wire::LedgerRecord& record);

@@ -120,18 +120,6 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
         /*runs_alone=*/true);
   }
 
-  void discard(const std::string& path) {
-    const auto remove = [path] {
-      try {
-        epocharray::discard({path});
-        return std::error_code();
-      } catch (const std::system_error& error) {
-        return error.code();
-      }
-    };
-    run_on_thread(remove, [](std::error_code) {});
-  }
-
   void examine(std::function<void(Disk::Examined)> done) {
     const auto found = std::make_shared<Disk::Examined>();
     const auto is_unsure = std::make_shared<bool>(false);
@@ -481,7 +469,6 @@ class FileDisk final : public Disk {
   void set_aside(uint64_t epoch, std::function<void(SetAside)> done) override {
     scheduler_->set_aside(epoch, std::move(done));
   }
-  void discard(const std::string& path) override { scheduler_->discard(path); }
   void start(DiskRequest request, Done done) override {
     scheduler_->start(std::move(request), std::move(done));
   }

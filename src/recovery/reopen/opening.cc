@@ -11,6 +11,7 @@
 #include "ledger/record/invariants.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
+#include "recovery/reopen/job_racks.h"
 #include "recovery/reopen/present_names.h"
 
 namespace epocharray {
@@ -31,7 +32,6 @@ MachineList with_racks(const MachineNames& hosts, const Offers& offers) {
     machine.set_rack(offer->rack());
     machine.set_is_rack_a_hint(offer->is_rack_a_hint());
   }
-  drop_uneven_hints(machines);
   return machines;
 }
 
@@ -435,6 +435,7 @@ OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms
   OpeningPlan plan = std::ranges::any_of(offers, is_witness)
                          ? plan_despite_a_stranger(all, terms, options)
                          : plan_new_store(all, terms, options);
+  if (plan.record) judge_racks(offers, terms, plan);
   if (!plan.record) return plan;
   plan.record->mutable_incarnation()->set_number(next_number(offers));
   for (const std::string& host : terms.listed_by_all) {

@@ -59,7 +59,6 @@ class ShadowStore final : public Store {
 
   Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit, std::string snapshot,
                           KeepOldFiles keep) override;
-  void discard_old_files(const std::string& path) override { disk_.discard(path); }
   Task<> skip_to(Stamp commit, std::string snapshot) override;
   Task<> seal(ExtentId extent) override;
   void stage_restored(ExtentId extent) override;

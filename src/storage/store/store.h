@@ -96,8 +96,6 @@ class Store {
   /// files are erased if `keep` is null.
   virtual Task<> install_snapshot(StoreId id, uint32_t block_bytes, Stamp commit,
                                   std::string snapshot, KeepOldFiles keep) = 0;
-  /// Removes old files that were kept, in the background.
-  virtual void discard_old_files(const std::string& path) = 0;
   /// Durably moves to a later commit that has the same blocks, and forgets what is prepared. Call
   /// `quiesce` first.
   virtual Task<> skip_to(Stamp commit, std::string snapshot) = 0;

@@ -24,7 +24,6 @@ class WatchedDisk {
   Task<std::vector<uint64_t>> open();
   /// As in Disk. `on_moved` is told the old files' path, even if the disk then fails.
   Task<> set_aside(uint64_t epoch, const std::function<void(const std::string&)>& on_moved);
-  void discard(const std::string& path) { disk_.discard(path); }
   /// Starts at once. `ended` runs when the disk is done with the request, even if the task was
   /// cancelled.
   Task<std::error_code> attempt(DiskRequest request, std::function<void()> ended = nullptr);

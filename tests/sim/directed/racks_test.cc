@@ -77,6 +77,22 @@ TEST(Racks, NothingIsCommittedInOneOfTwoWhileTheOtherIsBrieflyAway) {
   });
 }
 
+TEST(Racks, NorIfItsLastMachineIsAwayForLong) {
+  with_many_seeds(std::vector(4, 1), [](const Scenario& scenario) {
+    Script script(with_racks(scenario, "aaab"),
+                  {create_and_fill, computing_for(1s), rewrite, read_all});
+    script.run_until([&] { return script.attempts[{"m3/0", 1}] == 1; });
+    const Duration absence = scenario.timeouts_of_patience * script.timeout() * 3 / 4;
+    script.faults.pause(script.machine(3).nodes, absence);
+    script.cluster.world.run_for(absence);
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch, Epoch{1});
+    auto counts = script.finish();
+    EXPECT_GT(counts["generations_blocked"], 0);
+    EXPECT_EQ(counts["extents_repaired"], 0);
+    return counts;
+  });
+}
+
 /// The first two racks lose the links between them, and both still reach the third.
 void expect_one_side_to_go(const std::string& racks) {
   with_many_seeds(std::vector(racks.size(), 1), [&](const Scenario& scenario) {

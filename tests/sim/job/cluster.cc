@@ -146,6 +146,8 @@ Cluster::~Cluster() {
 void Cluster::list_hosts(wire::LedgerRecord& record) const {
   for (size_t machine = 0; machine < scenario.machines.size() + scenario.faults; ++machine)
     record.add_listed_hosts(fmt::format("m{}", machine));
+  if (std::set(scenario.racks.begin(), scenario.racks.end()).size() == 1)
+    record.set_ignored_rack(scenario.racks.substr(0, 1));
 }
 
 Machine& Cluster::add_machine(int workers) {
@@ -292,6 +294,9 @@ void Cluster::audit_commit() {
   std::set<std::string> racks;
   for (const wire::Machine& each : machines_of_members(oracle.ledger())) racks.insert(each.rack());
   has_commit_in_two_racks_ = racks.size() > 1;
+  if (!has_commit_in_two_racks_ &&
+      std::set(scenario.racks.begin(), scenario.racks.end()).size() > 1)
+    report.fail("saved: a job of several racks has committed in one");
   Audit audit(commit, report);
   for (const Node& node : nodes) {
     const Machine& machine = node.machine;
@@ -394,9 +399,17 @@ void Cluster::stop_unadmitted_workers() {
   }
 }
 
-int64_t Cluster::staying_machines() const {
-  return std::ranges::count_if(
-      machines, [](const Machine& machine) { return !machine.is_gone && !machine.is_leaving; });
+bool Cluster::can_do_without(const std::function<bool(const Machine&)>& go) const {
+  std::multiset<std::string> racks;
+  for (const Machine& machine : machines) {
+    if (!machine.is_gone && !machine.is_leaving && !go(machine)) racks.insert(machine.rack);
+  }
+  return racks.size() >= 2 && (*racks.begin() != *racks.rbegin() || racks.contains("") ||
+                               racks.contains(oracle.ledger().ignored_rack()));
+}
+
+bool Cluster::can_do_without(const Machine& machine) const {
+  return can_do_without([&](const Machine& each) { return &each == &machine; });
 }
 
 bool Cluster::can_lose_a_rack() const {

@@ -149,8 +149,9 @@ class Cluster {
   /// A launcher's swap. It is lost if the ledger takes none.
   void change_ledger(const std::function<void(wire::LedgerRecord&)>& change);
 
-  /// Those that are neither gone nor leaving.
-  int64_t staying_machines() const;
+  /// Whether the machines that stay can keep a block's copies apart without those that `go`.
+  bool can_do_without(const std::function<bool(const Machine&)>& go) const;
+  bool can_do_without(const Machine& machine) const;
   /// Whether the last commit's copies are in two racks, and `status` says that one may be lost.
   bool can_lose_a_rack() const;
   bool job_has_ended() const;

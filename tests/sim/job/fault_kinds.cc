@@ -45,12 +45,12 @@ void restore_old_disks(const Blow& b) { b.faults.restore_old_disks(b.machine, b.
 void start_late(const Blow& b) { b.faults.start_late(b.machine, b.duration); }
 
 void destroy(const Blow& b) {
-  b.cluster.staying_machines() > 2 ? b.faults.destroy(b.machine) : wipe(b);
+  b.cluster.can_do_without(b.machine) ? b.faults.destroy(b.machine) : wipe(b);
 }
 
 void drain(const Blow& b) {
   for (Machine* machine : {&b.machine, &b.other}) {
-    if (b.cluster.staying_machines() > 2) b.faults.drain(*machine);
+    if (b.cluster.can_do_without(*machine)) b.faults.drain(*machine);
   }
 }
 
@@ -58,10 +58,8 @@ void drain(const Blow& b) {
 void lose_rack(const Blow& b) {
   if (!b.cluster.can_lose_a_rack()) return wipe(b);
   ++b.cluster.report.counts["sim.racks_lost"];
-  const auto left = std::ranges::count_if(b.cluster.machines, [&](const Machine& machine) {
-    return machine.rack != b.machine.rack && !machine.is_gone && !machine.is_leaving;
-  });
-  const bool comes_back = left < 2 || b.random.percent(50);
+  const auto is_in_rack = [&](const Machine& machine) { return machine.rack == b.machine.rack; };
+  const bool comes_back = !b.cluster.can_do_without(is_in_rack) || b.random.percent(50);
   for (Machine& machine : b.cluster.machines) {
     if (machine.rack != b.machine.rack || machine.is_gone) continue;
     comes_back ? b.faults.wipe(machine, b.duration) : b.faults.destroy(machine);

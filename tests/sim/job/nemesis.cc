@@ -99,7 +99,7 @@ void Nemesis::strike(Machine& involved) {
     if (kind->of == Kind::rot && severity_ == Severity::rot) victim = &rotting_;
   } while (!is_allowed(*kind, *victim));
 
-  if (left_ == 1 && cluster_.scenario.last_fault_stays && can_lose_a_machine()) {
+  if (left_ == 1 && cluster_.scenario.last_fault_stays && can_lose(*victim)) {
     std::vector<Kind> lasting = all_fault_kinds();
     std::erase_if(lasting, [](const Kind& candidate) { return !candidate.may_stay; });
     kind = &kinds_.emplace_back(random_.pick(lasting));
@@ -187,8 +187,8 @@ void Nemesis::note_losses(int machines) {
 }
 
 /// A commit between two reopenings makes no room for a loss: the second leaves out another machine.
-bool Nemesis::can_lose_a_machine() const {
-  return is_fully_copied() && !faults_.is_reopening_twice() && cluster_.staying_machines() > 2;
+bool Nemesis::can_lose(const Machine& machine) const {
+  return is_fully_copied() && !faults_.is_reopening_twice() && cluster_.can_do_without(machine);
 }
 
 bool Nemesis::is_fully_copied() const {

@@ -33,7 +33,7 @@ class Nemesis {
   bool may_lose_ledger(const Kind& kind, const Machine& victim) const;
   int recent_losses() const;
   void note_losses(int machines);
-  bool can_lose_a_machine() const;
+  bool can_lose(const Machine& machine) const;
   Machine& any_machine();
   Duration draw_duration(const Kind& kind);
   bool explains_abort(std::string_view cause) const;

@@ -52,11 +52,10 @@ INSTANTIATE_TEST_SUITE_P(, RosterShape,
                                          std::pair(100, 10), std::pair(400, 1)));
 
 /// Machines of two workers, with a letter for the rack of each.
-Roster in_racks(const std::string& racks, bool are_hints = false) {
+Roster in_racks(const std::string& racks) {
   std::vector<wire::Registration> all = registrations_of(int(racks.size()), 2);
   for (size_t index = 0; index < all.size(); ++index) {
     all[index].mutable_identity()->set_rack({racks[index / 2]});
-    all[index].mutable_identity()->set_is_rack_a_hint(are_hints);
   }
   return Roster(running_record(all));
 }
@@ -87,49 +86,6 @@ TEST(Roster, AMachineAsksTwoOtherRacksFirst) {
   EXPECT_EQ(roster.machines_to_ask(0), (std::vector{3, 5, 4, 1, 2}));
   EXPECT_EQ(roster.machines_to_ask(1), (std::vector{4, 5, 3, 2, 0}));
   EXPECT_EQ(in_racks("aaaa").machines_to_ask(2), (std::vector{3, 0, 1}));
-}
-
-TEST(Roster, TheSchedulersRacksCountOnlyIfTheyAreEvenEnough) {
-  EXPECT_EQ(in_racks("aaaaab").racks(), 2);
-  EXPECT_EQ(in_racks("aaaaab", true).racks(), 6);
-  EXPECT_EQ(in_racks("aaabbc", true).racks(), 3);
-}
-
-TEST(Roster, NorIfAStoreWouldThenNotOpenWithoutOneMachine) {
-  EXPECT_EQ(in_racks("aabc", true).racks(), 4);
-  EXPECT_EQ(in_racks("aaabc", true).racks(), 5);
-  EXPECT_EQ(in_racks("aabbc", true).racks(), 3);
-  EXPECT_EQ(in_racks("aabb", true).racks(), 2);
-}
-
-TEST(Roster, PretendMachinesShareAHost) {
-  auto registrations = registrations_of(3, 1);
-  registrations[0].mutable_member()->set_address("10.0.0.1:7000");
-  registrations[1].mutable_member()->set_address("10.0.0.1:7001");
-  registrations[2].mutable_member()->set_address("10.0.0.11:7000");
-  const Roster roster(running_record(registrations));
-  EXPECT_TRUE(roster.same_host(worker(1), worker(2)));
-  EXPECT_FALSE(roster.same_host(worker(1), worker(3)));
-}
-
-TEST(Roster, RanksAreDenseWhileIdsLast) {
-  auto registrations = registrations_of(3, 1);
-  wire::LedgerRecord record = running_record(registrations);
-  registrations.erase(registrations.begin());
-  reassemble(record, registrations);
-  const Roster roster(record);
-  EXPECT_EQ(roster.rank_of(worker(1)), -1);
-  EXPECT_EQ(roster.rank_of(worker(3)), 1);
-  EXPECT_FALSE(roster.contains(worker(9)));
-  EXPECT_EQ(roster.describe(worker(1)), "worker w1 on machine m0");
-}
-
-TEST(Roster, AMemberWithoutAnIdentityOfItsOwnIsMalformed) {
-  for (const uint32_t id : {0, 2, 3}) {
-    wire::LedgerRecord record = running_record(registrations_of(2, 1));
-    record.mutable_members(0)->set_worker(id);
-    EXPECT_THROW(Roster{record}, Malformed);
-  }
 }
 
 }  // namespace

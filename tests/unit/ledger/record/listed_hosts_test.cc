@@ -43,7 +43,7 @@ TEST(ListedHosts, ADrainLeavesListedHostsThatNoOneFailureTakes) {
     const char* listed;
     bool may_drain_a;
   } cases[] = {{"a b c x", "abc", true},  {"a b x y", "ab", false}, {"a x y", "a", false},
-               {"a b x y", "abc", false}, {"a bc x", "abc", false}, {"a bcx", "abc", true},
+               {"a b x y", "abc", false}, {"a bc x", "abc", false}, {"a bcx", "abc", false},
                {"abc x y", "abc", true},  {"ab c x", "abc", true},  {"a b c", "bc", true}};
   for (const auto& each : cases) {
     wire::LedgerRecord record = job_on(each.racks, each.listed);

@@ -8,6 +8,6 @@
 
 **Fix.** A blank field in a column of numbers is masked too.
 
-**Test.** `test_a_blank_number_of_an_ascii_table_is_missing` in tests/python/test_assigned_containers.py.
+**Test.** `test_a_blank_number_of_an_ascii_table_may_be_missing_or_filled_with_0` in tests/python/test_assigned_containers.py.
 
 **Cost.** One pass over the column's text.

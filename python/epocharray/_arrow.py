@@ -47,7 +47,7 @@ def split(column: Any) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     if isinstance(present, arrow.ChunkedArray):
         present = present.combine_chunks()
     mask: Any = False
-    if (width := _width_of_lists(arrow, present)) is None:
+    if (width := _width_of_lists(arrow, present, len(column))) is None:
         values = present.to_numpy(zero_copy_only=False)
     else:
         values, mask = (part.reshape(len(present), width, *part.shape[1:])
@@ -60,12 +60,12 @@ def split(column: Any) -> tuple[NDArray[Any], NDArray[np.bool_]]:
     return all_values, all_masks
 
 
-def _width_of_lists(arrow: Any, column: Any) -> Optional[int]:
+def _width_of_lists(arrow: Any, column: Any, rows: int) -> Optional[int]:
     if arrow.types.is_fixed_size_list(column.type):
         return int(column.type.list_size)
     if not (arrow.types.is_list(column.type) or arrow.types.is_large_list(column.type)):
         return None
-    widths = np.unique(column.value_lengths())
+    widths = np.unique(column.value_lengths() if rows else 3)  # No rows may be no points.
     return int(widths[0]) if len(widths) == 1 and widths[0] > 0 else None
 
 

@@ -22,7 +22,7 @@ UNCLEAR_UNIT = "unclear"  # As Column::kUnclearUnit.
 # NumPy's functions that give an array without fields back with the same kind of rows.
 _KEEP_ROWS = {"copy", "concatenate", "vstack", "append", "delete", "take", "compress", "unique",
               "split", "array_split", "vsplit", "flip", "flipud", "roll", "insert", "repeat",
-              "tile", "resize", "take_along_axis"}
+              "tile", "resize", "take_along_axis", "hstack", "column_stack"}
 # As in `usual_sky_names` of trees/files/column_choice.cc.
 _SKY_NAMES = {"ra", "dec", "ra_deg", "dec_deg", "ra_icrs", "de_icrs", "raj2000", "dej2000",
               "decj2000"}
@@ -213,7 +213,7 @@ def _described_by(parts: Sequence[Bodies], result: Any, function: str,
             or not (result.dtype.names or function in _KEEP_ROWS)):
         return result
     header = _shared_header([part for part in parts if part.meta and _has_rows_like(result, part)])
-    if not header and function == "concatenate":
+    if not header and function in ("concatenate", "hstack", "column_stack"):
         header = _header_of_joined_cuts(parts, result)
     if not header:
         return result

@@ -50,15 +50,19 @@ def _is_surely_a_label(name: str, label: Any) -> bool:
 
 def _split(array: Any, named: Sequence[str]) -> dict[Any, Any]:
     """A DataArray's second axis may have the names of its columns. After `Dataset.to_array`, its
-    first has them. Otherwise the labels of N x 2 or N x 3 numbers are those of points."""
+    first has them. Otherwise its numbers are points."""
     of_first, of_second = (_names_along(array, dim) for dim in array.dims)
-    names = set(map(str.lower, of_first))
-    may_be_points = array.shape[1] in (2, 3) and array.dims[0] != "variable"
-    if not of_second and any(axes == names if may_be_points else axes <= names for axes in AXES):
-        return dict(zip(of_first, array))
-    if not _say_something(of_second, named):
-        return {"position": array}
-    return dict(zip(of_second, array.T))
+    if _say_something(of_second, named):
+        return dict(zip(of_second, array.T))
+    telling = {name.lower() for name in of_first if _say_something([name], named)}
+    if not (of_first and array.dims[0] == "variable"):
+        if not telling or len(telling) < min(2, len(of_first) / 2):
+            return {"position": array}
+        if array.shape[1] in (2, 3) and set(map(str.lower, of_first)) not in AXES:
+            raise UsageError(
+                f"the labels {', '.join(of_first[:9])} of this DataArray's first axis may name "
+                f"columns or points: give its `to_dataset({array.dims[0]!r})` or its `values`")
+    return dict(zip(of_first, array))
 
 
 def _names_along(array: Any, dim: Any) -> list[str]:

@@ -6,7 +6,6 @@ With CONTROL=1 it leaves out what triggers the fault, and should then exit with 
 
 import atexit
 import contextlib
-import fcntl
 import os
 import resource
 import shutil
@@ -26,7 +25,6 @@ SMALL = "--workers 2 --threads 1 --cache 64MiB --progress none".split()
 LIMIT_S = 115
 PORT = 11800  # Only ever inside the network namespaces of Hosts.
 
-_CACHE = Path(tempfile.gettempdir()) / f"epocharray-cases-{os.getuid()}"
 _folder = tempfile.mkdtemp(prefix="case-")
 _started = []
 
@@ -126,37 +124,6 @@ def installed_prefix():
         return CHECKOUT / os.environ["EA_PREFIX"]
     prepare("cmake", "--install", CHECKOUT / "build", "--prefix", Path("prefix").resolve())
     return Path("prefix").resolve()
-
-
-def python_with(name, *packages):
-    """A Python of this one's version with those packages of conda-forge. It is made once, and kept."""  # noqa: E501
-    _CACHE.mkdir(mode=0o700, exist_ok=True)
-    if _CACHE.stat().st_uid != os.getuid():
-        cannot_run(f"{_CACHE} is another user's")
-    version = "%d.%d" % sys.version_info[:2]
-    folder = _CACHE / f"{name}-python-{version}"
-    with open(_CACHE / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (folder / "complete").exists():
-            need("micromamba")
-            shutil.rmtree(folder, ignore_errors=True)
-            prepare(
-                "micromamba",
-                "create",
-                "-y",
-                "-q",
-                "-r",
-                _CACHE / "mamba",
-                "-p",
-                folder,
-                "--override-channels",
-                "-c",
-                "conda-forge",
-                f"python={version}",
-                *packages,
-            )
-            (folder / "complete").touch()
-    return folder / "bin/python"
 
 
 def nearest(*words, before=(), **options):

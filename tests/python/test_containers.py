@@ -101,10 +101,24 @@ def test_rows_with_names_are_read_as_their_table(names):
         assert ea.Tree(columns, **sky).knn(row, 1, **sky)["distances"].tolist() == [[0]]
 
 
-def test_points_that_are_labelled_a_to_z_are_points():
-    labels = {"site": list("abcdefghijklmnopqrstuvwxyz")}
-    points = pytest.importorskip("xarray").DataArray(POINTS[:26], labels, ("site", "axis"))
-    assert_array_equal(ea.knn(points, 1), ea.knn(POINTS[:26], 1))
+def test_points_whose_labels_name_no_columns_are_points():
+    labels = {"site": list("abcdefghijklmnopqrstuvw")}
+    points = pytest.importorskip("xarray").DataArray(POINTS[:23], labels, ("site", "axis"))
+    assert_array_equal(ea.knn(points, 1), ea.knn(POINTS[:23], 1))
+
+
+@pytest.mark.parametrize("bodies", [2, 3])
+@pytest.mark.parametrize("names", ["x y z mass", "x y", "id ra dec", "RAJ2000 DEJ2000"])
+def test_labels_that_may_name_columns_or_points_are_refused(bodies, names):
+    xarray = pytest.importorskip("xarray")
+    columns = dict(zip(names.split(), np.random.default_rng(1).random((4, bodies))))
+    plain = xarray.Dataset({name: ("body", values) for name, values in columns.items()})
+    for table in plain, plain.assign_coords(body=["Sun", "Earth", "Moon"][:bodies]):
+        with pytest.raises(ea.UsageError, match=r"columns or points.*to_dataset\('column'\)"):
+            ea.knn(table.to_array("column"), 1)
+        for given in table.to_array(), table.to_array("column").to_dataset("column"):
+            assert_array_equal(ea.knn(given, 1), ea.knn(columns, 1))
+    assert len(ea.knn(plain.to_array("column").values, 1)) == len(columns)
 
 
 def test_rows_whose_names_make_no_difference_are_numbers():
@@ -524,6 +538,14 @@ def test_rows_that_dask_selects_keep_their_box(chunks):
             assert_array_equal(ea.knn(rows[key], 1), ea.knn(POINTS[key], 1, box=1))
         for change in lambda x: x * 2, lambda x: x[:, :2], lambda x: x[:, ::-1]:
             assert_array_equal(ea.knn(change(rows), 1), ea.knn(change(POINTS), 1))
+
+
+@pytest.mark.parametrize("join", [np.hstack, np.column_stack])
+def test_columns_that_are_cut_and_joined_again_keep_their_box(join):
+    with h5py.File("in.h5", "w") as file:
+        file["data"], file.attrs["BoxSize"] = POINTS, 1.0
+    rows = opened("in.h5")[:]
+    assert_array_equal(ea.knn(join([rows[:, :1], rows[:, 1:]]), 1), ea.knn(POINTS, 1, box=1))
 
 
 def test_a_list_of_one_field_keeps_its_box_and_unit():

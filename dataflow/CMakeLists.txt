@@ -16,7 +16,7 @@ ea_numeric_library(shuffle
 ea_numeric_library(tables
   SOURCES tables/annotations.cc tables/combine.cc tables/dtype.cc tables/file.cc
           tables/chunk_grid.cc tables/input_file.cc tables/table.cc tables/units.cc
-          tables/column_names.cc
+          tables/column_names.cc tables/encoding.cc
   DEPENDS ea_passes absl::strings nlohmann_json::nlohmann_json)
 
 ea_numeric_library(formats
@@ -28,7 +28,7 @@ ea_numeric_library(formats
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
           formats/hdf5_windows.cc formats/npy.cc formats/open_file.cc
           formats/partial_file.cc formats/permissions.cc
-          formats/snapshot.cc formats/snapshot_copies.cc
+          formats/snapshot.cc formats/snapshot_copies.cc formats/snapshot_ids.cc
           formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
           formats/swift_units.cc
   DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY} ${YAML_LIBRARY})

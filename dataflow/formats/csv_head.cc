@@ -9,6 +9,7 @@
 
 #include "dataflow/formats/csv_separator.h"
 #include "dataflow/tables/annotations.h"
+#include "dataflow/tables/encoding.h"
 #include "dataflow/tables/units.h"
 
 namespace epocharray::dataflow::csv {
@@ -20,6 +21,7 @@ using Line = Top::Line;
 /// Room for a long preamble of comments.
 constexpr std::uint64_t kHeadBytes = 1 << 20;
 constexpr std::uint32_t kMaxListLength = 1 << 12;
+constexpr std::size_t kFewRows = 10;
 
 /// Whether these are the numbers 0, 1, 2, ... that pandas writes above a plain array, perhaps after
 /// the empty name of its index.
@@ -31,7 +33,28 @@ bool are_column_numbers(std::span<const Field> fields) {
   return !fields.empty();
 }
 
-bool is_letter(char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); }
+/// Whether the first of two or three columns may only number the rows, as R and pandas do by
+/// default. Either it alone is quoted, or it has another whole number in each row, beside
+/// fractions. In a few rows that is often chance, unless they count up from 0 or 1.
+bool may_begin_with_row_numbers(std::span<const Line> rows) {
+  const std::vector<Field>& first = rows[0].fields;
+  if (first.size() < 2 || first.size() > 3 || !first[0].is_number) return false;
+  if (first[0].is_quoted && !first[1].is_quoted) return true;
+  const auto is_fraction = [](const Field& field) {
+    return field.is_number && field.text.find_first_of(".,eE") != std::string::npos;
+  };
+  std::set<std::string_view> numbers;
+  bool has_fractions = false, counts_up = rows.size() > 2;
+  for (int count = first[0].text == "0" ? 0 : 1; const Line& row : rows) {
+    if (row.fields.empty()) return false;
+    const std::string& number = row.fields[0].text;
+    if (!std::ranges::all_of(number, absl::ascii_isdigit) || !numbers.insert(number).second)
+      return false;
+    counts_up &= number == std::to_string(count++);
+    has_fractions |= std::ranges::any_of(row.fields, is_fraction);
+  }
+  return has_fractions && (counts_up || rows.size() > kFewRows);
+}
 
 /// How many lines that are not ours have letters, and so may say what the columns are.
 std::int64_t count_remarks(const std::string& comments) {
@@ -68,6 +91,18 @@ void skip_empty_rows_above_names(std::string_view& text, const Dialect& dialect,
   const std::size_t end = text.rfind('\n', text.find_first_not_of(empty)) + 1;
   if (end == 0 || !Top(text.substr(end), dialect).starts_with_names()) return;
   for (const std::size_t rest = text.size() - end; text.size() > rest;) skip_line(text, body);
+}
+
+void check_starts_with_names(const Top& top, const std::string& place) {
+  if (top.may_start_with_values()) {
+    throw UsageError(place +
+                     " may be names, or a row in which not all numbers can be read. If it is a "
+                     "row, put a line of names above it. If not, put the names in quotes");
+  }
+  if (top.may_start_with_title()) {
+    throw UsageError(place +
+                     " may be a title. If it is, put # before it. If not, name its other columns");
+  }
 }
 
 Columns named_by(const Line& line, bool is_named, const std::string& place) {
@@ -147,6 +182,14 @@ bool begin_with_more_head(std::span<const Line> rows, const std::vector<Declared
   return spoiled > 1;
 }
 
+[[noreturn]] void refuse_more_head(const std::string& place) {
+  throw UsageError(fmt::format(
+      "{} has no number, but text above columns of numbers. If a title or units stand above or "
+      "below the names, put # before those lines, and give a search the units with --units. If "
+      "it is a row, begin the file with the line '{}NAME,NAME'",
+      place, kTextColumns));
+}
+
 Declared declared_by(std::string_view type) {
   if (type.starts_with("str")) return Declared::text;
   if (type.starts_with("float")) return Declared::real;
@@ -170,7 +213,7 @@ void take_columns_of_ecsv(const std::vector<AstropyDescription::Item>& items,
     const bool is_list = length > 0 && length <= kMaxListLength &&
                          std::string_view(end, shape.end()) == "]" && !subtype.starts_with("str");
     column.unit = item->unit;
-    head.dialect.is_list.push_back(is_list);
+    head.dialect.list_lengths.push_back(is_list ? length : 0);
     if (!is_list) head.columns.push_back(column);
     for (std::uint32_t part = 0; is_list && part < length; ++part)
       head.columns.emplace_back(column).name += fmt::format("_{}", part);
@@ -242,7 +285,7 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
                      " may be a row, or the numbers that pandas gives to columns. If it is a row, "
                      "put a line of names above it. If not, put names in its place");
   } else {
-    head.has_unread_names = count_remarks(top.comments) > 0;
+    head.has_unread_names = count_remarks(top.comments) > 0 || may_begin_with_row_numbers(rows);
   }
 
   head.declared.resize(head.columns.size());
@@ -250,13 +293,8 @@ Head parse_head(const std::string& path, std::string_view text, std::uint64_t si
     take_columns_of_ecsv(head.ecsv->items, place(top.lines[0]), head);
   } else {
     take_marks_of_text(top, is_named, head);
-    if (begin_with_more_head(rows, head.declared)) {
-      throw UsageError(fmt::format(
-          "{} has no number, but text above columns of numbers. If a title or units stand above or "
-          "below the names, put # before those lines, and give a search the units with --units. If "
-          "it is a row, begin the file with the line '{}NAME,NAME'",
-          place(rows[0]), kTextColumns));
-    }
+    if (begin_with_more_head(rows, head.declared)) refuse_more_head(place(rows[0]));
+    if (is_named) check_starts_with_names(top, place(top.lines[0]));
   }
   head.has_rows = !rows.empty() || !is_whole;
   body.may_span_lines = is_named && std::ranges::count(head.declared, Declared::text) > 0;
@@ -269,7 +307,9 @@ Head read_head(const InputFile& file, const Dialect* known) {
   std::string raw = read_text(file, first, '\n');
   absl::StripTrailingAsciiWhitespace(&raw);
   const char line_end = absl::StrContains(raw, '\r') && !absl::StrContains(raw, '\n') ? '\r' : '\n';
-  Head head = parse_head(file.path(), read_lines(file, first, line_end), file.size(), known);
+  const std::string text = read_lines(file, first, line_end);
+  check_is_utf8(file, text, 0);
+  Head head = parse_head(file.path(), text, file.size(), known);
   head.body.line_end = line_end;
   return head;
 }

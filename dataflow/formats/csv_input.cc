@@ -6,6 +6,7 @@
 #include "dataflow/formats/csv_head.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
+#include "dataflow/tables/encoding.h"
 #include "dataflow/tables/recent.h"
 
 namespace epocharray::dataflow {
@@ -20,6 +21,7 @@ constexpr std::int64_t kNowhere = INT64_MAX;
 /// Stands for a missing value among integers that are declared as such, and too long for a double.
 constexpr std::int64_t kNull = INT64_MIN;
 constexpr std::string_view kDigitsOfNull = "-9223372036854775808";
+constexpr std::int32_t kNotUtf8 = -2;
 constexpr std::size_t kEvidenceWords = sizeof(Evidence) / sizeof(std::int64_t);
 
 /// What the comments at the top of one file say of the columns that it has.
@@ -50,6 +52,7 @@ struct Summary {
   std::uint32_t rows = 0;
   /// How many of the last rows have only separators. At the end of the table those are no rows.
   std::uint32_t last_empty_rows = 0;
+  /// -1 if no line is bad, 0 if one has an open quote, or kNotUtf8.
   std::int32_t fields_of_bad_line = -1;
   std::uint32_t doubtful_comment = 0;
 };
@@ -237,6 +240,8 @@ class CsvReader : public TableReader {
 
   void scan(Phase& phase, std::uint64_t chunk) const {
     std::string text = text_of(chunks_[chunk]);
+    if (utf8_length(text) < text.size())
+      return phase.gather("summaries", chunk, Summary{.fields_of_bad_line = kNotUtf8});
     std::vector<Evidence> evidence(columns.size());
     std::vector<std::int64_t> text_places(columns.size(), kNowhere);
     std::vector<std::int64_t> commas(dialect_.separator != ',' ? columns.size() : 0);
@@ -280,8 +285,10 @@ class CsvReader : public TableReader {
     return fmt::format("{}: line {}", paths_[chunk.file], chunk.lines_before + line);
   }
 
-  std::string advice_on_fields(bool is_at_top) const {
+  std::string advice_on_fields(bool is_at_top, std::size_t fields) const {
     std::string advice = is_at_top ? ". If the file begins with a title, put # before that" : "";
+    if (is_at_top && fields == columns.size() + 1)
+      advice += ". If the first column has no name, as R leaves it, give it one";
     if (dialect_.tab_is_space)
       advice += ". Blanks separate its fields, so quote text that has one, and write NA in a gap";
     return advice;
@@ -294,13 +301,21 @@ class CsvReader : public TableReader {
       const auto [lines, row_count, empty_rows, fields, doubtful_comment] = summaries[index];
       chunk.lines_before = bodies[chunk.file].lines_before;
       bodies[chunk.file].lines_before += lines;
+      if (fields == kNotUtf8) {
+        check_is_utf8(*file_of(chunk), text_of(chunk), chunk.lines_before);
+        throw UsageError(origin + ": it has changed");
+      }
       if (fields == 0) {
-        throw UsageError(place(chunk, lines) + " has a quote that does not close its field");
+        throw UsageError(fmt::format(
+            "{} has a quote that does not close its field. Within quotes, write a quote twice. If "
+            "the field goes on in the next line, the file needs names, and above them the line "
+            "'{}NAME', with that column's name",
+            place(chunk, lines), kTextColumns));
       }
       if (fields > 0) {
         const bool is_at_top = index == 0 && row_count <= 1;
         throw UsageError(fmt::format("{} has {} fields, not {}{}", place(chunk, lines), fields,
-                                     columns.size(), advice_on_fields(is_at_top)));
+                                     columns.size(), advice_on_fields(is_at_top, fields)));
       }
     }
     std::vector<std::uint32_t> counts(chunks_.size());

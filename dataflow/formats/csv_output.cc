@@ -69,6 +69,7 @@ struct Field {
 };
 
 PrintNumber printer_for(const Column& column, const std::string& path) {
+  check_has_no_fields(column, path);
   if (column.type[1] == 'S') return nullptr;
   const PrintNumber print =
       for_number_type(column.type == "|b1" ? "|u1" : column.type,
@@ -126,7 +127,8 @@ std::string line_of_names(const std::vector<Field>& fields, std::uint64_t rows,
     const char* rivals_of_comma = fields.size() == 1 ? "; \t" : ";";
     if (!line.starts_with('"') && line.find_first_of(rivals_of_comma) != std::string::npos)
       continue;
-    if (csv::Top(rows > 0 ? line + row : line, {}).starts_with_names())
+    const csv::Top top(rows > 0 ? line + row : line, {});
+    if (top.starts_with_names() && !top.may_start_with_values())
       return csv::separator_in_hint(line) ? '\n' + line : line;  // Only a first line is a hint.
   }
   throw UsageError(path +

@@ -1,5 +1,6 @@
 #include "dataflow/formats/csv_text.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <fmt/format.h>
@@ -13,6 +14,8 @@ namespace epocharray::dataflow::csv {
 namespace {
 
 constexpr std::uint64_t kBytesPerExtension = 16 << 10;
+/// U+2212, as in tables that were copied from a paper or a web page.
+constexpr std::string_view kMinusSign = "\xE2\x88\x92";
 
 bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
 
@@ -34,6 +37,8 @@ bool is_comment(std::string_view line, const Dialect& dialect) {
 
 template <class T>
 std::optional<T> number_in(std::string_view field) {
+  std::string respelled;
+  if (field.starts_with(kMinusSign)) field = respelled.append("-").append(without_sign(field));
   if (field.starts_with('+') && !field.starts_with("+-")) field.remove_prefix(1);
   T value{};
   const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), value);
@@ -44,7 +49,7 @@ std::optional<T> number_in(std::string_view field) {
 /// Whether this is an integer whose digits a double would change, as it would a long id's. A round
 /// number, such as a mass in grams, keeps all that it has.
 bool loses_digits_as_double(std::string_view field) {
-  if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
+  field = without_sign(field);
   if (!std::ranges::all_of(field, [](char c) { return c >= '0' && c <= '9'; })) return false;
   field.remove_prefix(std::min(field.find_first_not_of('0'), field.size()));
   const std::size_t digits = field.find_last_not_of('0') + 1;
@@ -63,13 +68,40 @@ bool store(std::optional<T> number, std::span<std::byte> value) {
 }
 
 /// Unquotes, in place, the field whose opening quote is at `at`, and moves `at` past the field.
-/// Returns nothing if no quote closes the field.
-std::optional<std::string_view> unquote(char*& at, const char* end) {
+/// Within it, `escape` stands before a quote. Returns nothing if no quote closes the field.
+std::optional<std::string_view> unquote(char*& at, const char* end, char escape) {
   char *const start = at++, *to = start;
   for (; at < end; *to++ = *at++) {
-    if (*at == '"' && (++at == end || *at != '"')) return std::string_view(start, to);
+    if (*at == escape && at + 1 < end && at[1] == '"') {
+      ++at;
+    } else if (*at == '"') {
+      ++at;
+      return std::string_view(start, to);
+    }
   }
   return std::nullopt;
+}
+
+/// Whether each quote of the line that opens a field is closed at the end of that field, and no
+/// other quote is left over, if `escape` stands before those within.
+bool has_sound_quotes(std::string line, char escape) {
+  const char* const end = line.data() + line.size();
+  for (char* at = line.data(); (at = std::find(at, &line[line.size()], '"')) < end;) {
+    if ((at > line.data() && !is_blank(at[-1])) || !unquote(at, end, escape)) return false;
+    if (at < end && !is_blank(*at)) return false;
+  }
+  return true;
+}
+
+/// CSV doubles a quote within quotes. R's write.table, which separates fields by blanks or tabs,
+/// puts a backslash before it. That is believed only of a line that is malformed otherwise.
+char escape_in(std::string_view line, const Dialect& dialect) {
+  const bool may_be_from_r =
+      (dialect.tab_is_space || dialect.separator == '\t') && line.find("\\\"") != line.npos;
+  return may_be_from_r && !has_sound_quotes(std::string(line), '"') &&
+                 has_sound_quotes(std::string(line), '\\')
+             ? '\\'
+             : '"';
 }
 
 }  // namespace
@@ -121,7 +153,7 @@ bool Lines::next() {
     } else if (!is_empty({start, end})) {
       const auto is_filler = [&](char c) { return c == dialect_->separator || is_blank(c); };
       start_ = start;
-      has_only_separators_ = dialect_->separator != '\t' && std::all_of(start, end, is_filler);
+      has_only_separators_ = std::all_of(start, end, is_filler);
       split(start, end, dialect_->quotes_span_lines);
       return true;
     }
@@ -151,12 +183,13 @@ void Lines::split(char* at, char* end, bool may_span_lines) {
   const auto is_padding = [&](char c) { return is_blank(c) && !is_separator(c); };
   const auto is_leading = [&](char c) { return is_blank(c) && (c != '\t' || separator != '\t'); };
   while (separator == ' ' && is_blank(end[-1])) --end;
+  const char escape = escape_in({at, end}, *dialect_);
   fields_.clear();
   for (std::size_t index = 0;; ++at, ++index) {
     at = std::find_if_not(at, end, is_leading);
     if (at < end && *at == '"') {
       const std::optional<std::string_view> field =
-          unquote(at, may_span_lines ? rest_.data() + rest_.size() : end);
+          unquote(at, may_span_lines ? rest_.data() + rest_.size() : end, escape);
       if (!field) return fields_.clear();
       if (at > end) {
         count_ += std::ranges::count(*field, '\n');
@@ -178,8 +211,11 @@ void Lines::split(char* at, char* end, bool may_span_lines) {
 }
 
 void Lines::add_field(std::size_t index, std::string_view field) {
-  const bool is_list = index < dialect_->is_list.size() && dialect_->is_list[index];
-  if (!is_list || !field.starts_with('[') || !field.ends_with(']')) return fields_.push_back(field);
+  const std::size_t length =
+      index < dialect_->list_lengths.size() ? dialect_->list_lengths[index] : 0;
+  if (length > 0 && field.empty()) return fields_.resize(fields_.size() + length, field);
+  if (length == 0 || !field.starts_with('[') || !field.ends_with(']'))
+    return fields_.push_back(field);
   field = field.substr(1, field.size() - 2);
   for (std::size_t comma = 0; comma != std::string_view::npos; field.remove_prefix(comma + 1)) {
     comma = field.find(',');
@@ -217,6 +253,13 @@ std::string Evidence::type() const {
   return fmt::format("|S{}", width);
 }
 
+bool is_letter(char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); }
+
+std::string_view without_sign(std::string_view field) {
+  if (field.starts_with(kMinusSign)) return field.substr(kMinusSign.size());
+  return field.substr(field.starts_with('+') || field.starts_with('-') ? 1 : 0);
+}
+
 bool is_missing(std::string_view field) {
   return field.empty() || field == "null" || is_error_of_spreadsheet(field);
 }
@@ -249,7 +292,7 @@ Commas commas_in(std::string_view field) {
   if (field.find('.') != std::string_view::npos || field.ends_with(',') ||
       !is_number(with_decimal_point(field)))
     return kPointOrText;
-  if (field.starts_with('+') || field.starts_with('-')) field.remove_prefix(1);
+  field = without_sign(field);
   const std::size_t comma = field.find(',');
   if (comma == std::string_view::npos) return kNoComma;
   const bool may_be_thousands =

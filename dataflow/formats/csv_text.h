@@ -18,9 +18,9 @@ std::string read_lines(const InputFile& file, Range range, char line_end);
 struct Dialect {
   /// A run of spaces counts as one.
   char separator = ',';
-  /// For each field of a line, whether it is a list. It may be empty if none is. ECSV writes a
-  /// vector as "[1,2,3]", which then counts as three fields.
-  std::vector<bool> is_list;
+  /// For each field of a line, the length of its list, or 0. It may be empty if all are 0. ECSV
+  /// writes a vector as "[1,2,3]", or as nothing if it is missing. Either counts as three fields.
+  std::vector<std::uint32_t> list_lengths;
   /// 0 until it is known. In a TSV file, a line of tabs with this many fields is a row.
   std::size_t fields_in_row = 0;
   /// Whether a quoted field may hold a newline. It is off unless the file marks its text as our
@@ -45,7 +45,7 @@ class Lines {
   /// The number of the first comment so far that may as well be a row whose first field begins with
   /// '#', or 0.
   std::uint32_t doubtful_comment() const { return doubtful_comment_; }
-  /// Whether the line has commas or semicolons alone, as a spreadsheet's empty row has.
+  /// Whether the line has separators alone, as a spreadsheet's empty row has.
   bool has_only_separators() const { return has_only_separators_; }
   const char* start() const { return start_; }
   std::size_t bytes_left() const { return rest_.size(); }
@@ -92,6 +92,9 @@ enum Commas : std::int64_t {
 Commas commas_in(std::string_view field);
 std::string with_decimal_point(std::string_view field);
 
+/// Any byte beyond ASCII counts as one.
+bool is_letter(char c);
+std::string_view without_sign(std::string_view field);
 bool is_missing(std::string_view field);
 /// As R, astropy and databases write one. Unlike an empty field, it may also be a column's name.
 bool is_word_for_missing(std::string_view field);

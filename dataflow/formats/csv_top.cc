@@ -23,6 +23,19 @@ bool is_made_of_numbers(const Field& field) {
          field.text.find_first_not_of("0123456789+-.,:/ \t") == std::string::npos;
 }
 
+/// Also such as "<1e-3", "(3.5)" or "1.0D+03".
+bool begins_as_a_number(std::string_view text) {
+  const std::size_t digit = without_sign(text).find_first_of("0123456789");
+  return digit != text.npos && std::ranges::none_of(without_sign(text).substr(0, digit), is_letter);
+}
+
+/// Whether a line below the first has such a field in that column.
+bool has_below(const Top& top, std::size_t column, auto is_such) {
+  return std::ranges::any_of(std::span(top.lines).subspan(1), [&](const Line& line) {
+    return line.fields.size() == top.columns() && std::invoke(is_such, line.fields[column]);
+  });
+}
+
 /// R's write.table quotes the names of the rows and columns, and has no name above the former.
 bool lacks_first_name(std::span<const Line> lines) {
   const auto has_name_of_row = [&](const Line& line) {
@@ -51,17 +64,6 @@ std::vector<std::string> names_in_line(std::string line, const Top& top) {
   }
   const bool are_distinct = std::set(names.begin(), names.end()).size() == names.size();
   return names.size() == count && are_distinct ? names : std::vector<std::string>();
-}
-
-/// Whether the two give one name to different columns.
-bool contradict(const std::vector<std::string>& names, const std::vector<std::string>& others) {
-  for (std::size_t i = 0; i < std::min(names.size(), others.size()); ++i) {
-    const auto is_same = [&](const std::string& name) {
-      return absl::EqualsIgnoreCase(name, others[i]);
-    };
-    if (!is_same(names[i]) && std::ranges::any_of(names, is_same)) return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -132,6 +134,29 @@ bool Top::may_start_with_gaps() const {
   return !filled.starts_with_names();
 }
 
+bool Top::may_start_with_values() const {
+  const std::vector<Field>& first = lines[0].fields;
+  const bool has_number = std::ranges::any_of(first, &Field::is_number);
+  int values = 0, names = 0;
+  for (std::size_t i = 0; i < first.size(); ++i) {
+    const std::string& text = first[i].text;
+    if (!first[i].is_quoted && begins_as_a_number(text)) {
+      ++values;
+    } else if (first[i].is_quoted || std::ranges::any_of(text, is_letter)) {
+      // Beside a number, text above text may as well be a row's.
+      names += has_number && has_below(*this, i, &Field::is_text) ? 0 : 1;
+    }
+  }
+  return values > names;
+}
+
+bool Top::may_start_with_title() const {
+  const std::vector<Field>& first = lines[0].fields;
+  const auto is_empty = [](const Field& field) { return field.text.empty() && !field.is_quoted; };
+  return first.size() > 1 && std::all_of(first.begin() + 1, first.end(), is_empty) &&
+         has_below(*this, first.size() - 1, &Field::is_number);
+}
+
 std::vector<std::string> Top::names_in_comments() const {
   const std::vector<std::string> all = absl::StrSplit(comments, '\n');
   std::vector<std::string> names;
@@ -140,7 +165,8 @@ std::vector<std::string> Top::names_in_comments() const {
       names = names_in_line(all[end - 1], *this);
   }
   for (const std::string& line : all) {
-    if (contradict(names, names_in_line(line, *this))) return {};
+    const std::vector<std::string> others = names_in_line(line, *this);
+    if (!others.empty() && !std::ranges::equal(names, others, absl::EqualsIgnoreCase)) return {};
   }
   return names;
 }

@@ -28,9 +28,13 @@ struct Top {
   bool starts_with_names() const;
   /// Whether only bare words such as NA make names of it, as in "foo,NA" above "bar,1".
   bool may_start_with_gaps() const;
+  /// Whether the first line has more numbers, well or badly written, than names, as "1.5,?,3" has.
+  bool may_start_with_values() const;
+  /// Whether all but its first field are empty, although numbers stand below the last.
+  bool may_start_with_title() const;
   /// The names in the last line of a block of comments, as numpy.savetxt writes its header. Other
-  /// programs put the names first, and remarks below. So there are none if another line
-  /// contradicts.
+  /// programs put the names first, and remarks below. So there are none if another line has a word
+  /// for each column too.
   std::vector<std::string> names_in_comments() const;
 
   Dialect dialect;

@@ -206,6 +206,8 @@ std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin) {
   fits_read_key(file, TULONGLONG, "ZTILELEN", &tiling.tile_rows, nullptr, &status);
   fits_get_num_cols(file, &columns, &status);
   for (int column = 1; column <= columns; ++column) {
+    int ignored = 0;
+    tiling.has_rice |= keyword(file, "ZCTYP", column, ignored) == "RICE_1";
     if (descriptor_bytes(keyword(file, "ZFORM", column, status)) == 0) continue;
     tiling.unread_columns.insert(keyword(file, "TTYPE", column, status));
   }
@@ -218,18 +220,11 @@ std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin) {
   return tiling;
 }
 
-void check_rice_tiles(fitsfile* file, const std::string& origin) {
-  int status = 0, columns = 0, data_verdict = 0, header_verdict = 0;
-  fits_get_num_cols(file, &columns, &status);
-  bool has_rice = false;
-  for (int column = 1; column <= columns; ++column) {
-    int ignored = 0;
-    has_rice |= keyword(file, "ZCTYP", column, ignored) == "RICE_1";
-  }
-  if (has_rice) fits_verify_chksum(file, &data_verdict, &header_verdict, &status);
+bool contradicts_datasum(fitsfile* file, const std::string& origin) {
+  int status = 0, data_verdict = 0, header_verdict = 0;
+  fits_verify_chksum(file, &data_verdict, &header_verdict, &status);
   check(status, origin + ": its compressed table can't be read");
-  if (data_verdict < 0)
-    throw UsageError(origin + ": its compressed table is damaged: it does not match its DATASUM");
+  return data_verdict < 0;
 }
 
 Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,

@@ -17,12 +17,12 @@ struct Tiling {
   std::uint64_t tile_rows = 0;
   /// The columns whose values vary in length. `uncompress_tile` fills them with zeros.
   std::set<std::string> unread_columns;
+  bool has_rice = false;  ///< Whether a column is compressed with that.
 };
 /// Nothing if the present extension is no such table.
 std::optional<Tiling> tiling_of(fitsfile* file, const std::string& origin);
-/// Rice has no checksum of its own. So if a column uses it, this reads the whole table, and throws
-/// UsageError if that contradicts its DATASUM.
-void check_rice_tiles(fitsfile* file, const std::string& origin);
+/// Reads the whole table, and compares it with its DATASUM, if it has one.
+bool contradicts_datasum(fitsfile* file, const std::string& origin);
 /// An ordinary table in memory, with that tile's rows.
 Handle uncompress_tile(fitsfile* file, const Tiling& tiling, std::uint64_t tile,
                        const std::string& origin);

@@ -10,6 +10,7 @@
 #include "dataflow/formats/fits_compressed.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
+#include "dataflow/tables/encoding.h"
 #include "dataflow/tables/recent.h"
 #include "dataflow/tables/units.h"
 
@@ -403,11 +404,6 @@ class TiledReader : public TableReader {
 
   void read(const Wanted& wanted, std::uint64_t first_row,
             std::span<std::byte> into) const override {
-    if (first_row == 0) {  // So that not every worker reads the whole file.
-      const auto held = lock();
-      if (!is_checked_) check_rice_tiles(file_.get(), origin);
-      is_checked_ = true;
-    }
     for (const std::uint64_t bytes = row_bytes(columns); !into.empty();) {
       const std::uint64_t within = first_row % tiling_.tile_rows;
       const std::uint64_t count = std::min(tiling_.tile_rows - within, into.size() / bytes);
@@ -415,6 +411,12 @@ class TiledReader : public TableReader {
       into = into.subspan(count * bytes);
       first_row += count;
     }
+  }
+
+  bool has_rice() const { return tiling_.has_rice; }
+  bool contradicts_its_checksum() const {
+    const auto held = lock();
+    return contradicts_datasum(file_.get(), origin);
   }
 
  private:
@@ -431,12 +433,12 @@ class TiledReader : public TableReader {
   Tiling tiling_;
   std::optional<std::array<double, 3>> box_;
   mutable Recent<FitsReader> tiles_;
-  mutable bool is_checked_ = false;  // Under lock().
 };
 
 std::shared_ptr<const TableReader> open_one(const InputFiles& inputs, const std::string& part,
                                             int threads, const std::string& path) {
   const std::shared_ptr<const InputFile> input = inputs.open(path);
+  check_is_not_packed(*input);  // CFITSIO would unpack all of it into memory.
   const auto held = lock();
   Handle file = input->is_gzipped() ? open_gzipped(input) : open_for_reading(path);
   const auto box = box_keyword(file.get());
@@ -449,12 +451,34 @@ std::shared_ptr<const TableReader> open_one(const InputFiles& inputs, const std:
   return std::make_shared<FitsReader>(std::move(origin), std::move(file), input->size(), box);
 }
 
+/// Verifies the DATASUM of each of these tiled tables, on one worker each. Collective.
+void check_checksums(Job& job, const std::vector<std::string>& paths, const OpenOne& open) {
+  const Results results = job.phase("verify the checksums of the input", [&](Phase& phase) {
+    phase.for_each(paths.size(), [&](std::uint64_t index) {
+      const auto table = std::dynamic_pointer_cast<const TiledReader>(open(paths[index]));
+      if (!table || table->contradicts_its_checksum()) phase.gather("damaged", index, index);
+    });
+  });
+  const std::vector<std::uint64_t> damaged = results.gathered<std::uint64_t>("damaged");
+  if (damaged.empty()) return;
+  throw UsageError(paths.at(damaged[0]) +
+                   ": its compressed table is damaged: it does not match its DATASUM");
+}
+
 }  // namespace
 
 std::shared_ptr<const TableReader> open_fits(Job& job, const Location& location) {
-  return concatenate(
-      job.threads(), location.paths,
-      std::bind_front(open_one, InputFiles(job, location.paths), location.part, job.threads()));
+  const OpenOne open =
+      std::bind_front(open_one, InputFiles(job, location.paths), location.part, job.threads());
+  // Unlike gzip, Rice has no checksum of its own.
+  std::vector<std::string> with_rice;
+  auto table = concatenate(job.threads(), location.paths, open,
+                           [&](const std::string& path, const TableReader& file) {
+                             const auto* tiled = dynamic_cast<const TiledReader*>(&file);
+                             if (tiled != nullptr && tiled->has_rice()) with_rice.push_back(path);
+                           });
+  if (location.checks_contents && !with_rice.empty()) check_checksums(job, with_rice, open);
+  return table;
 }
 
 }  // namespace epocharray::dataflow

@@ -22,6 +22,7 @@ constexpr std::uint64_t kRecordBytes = 2880;
 constexpr std::uint64_t kRowCountOffset = 4 * 80 + 10;
 
 std::string form_of(const Column& column, const std::string& path) {
+  check_has_no_fields(column, path);
   const char kind = column.type[1];
   if (kind == 'S' || kind == 'V') {
     return fmt::format("{}{}", column.bytes(), kind == 'S' ? 'A' : 'B');

@@ -88,6 +88,11 @@ void check_has_no_part(const Location& location) {
                                location.part));
 }
 
+void check_has_no_fields(const Column& column, const std::string& path) {
+  if (column.fields.empty()) return;
+  throw UsageError(path + ": only a .npy file can hold records on several axes");
+}
+
 void check_not_truncated(const std::string& origin, std::uint64_t data_bytes,
                          std::uint64_t row_bytes, std::uint64_t rows) {
   if (data_bytes / row_bytes >= rows) return;

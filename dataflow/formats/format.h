@@ -13,6 +13,9 @@ struct Location {
   std::string part;  ///< Which of a file's tables. Empty leaves the choice to the format.
   std::vector<std::string> key_columns;  ///< See open_file.
   bool keeps_empty_rows = false;         ///< See open_file.
+  /// Whether phases check a snapshot's ids, and the checksums of Rice's tiles. A run that 0.3 or
+  /// older began has no such phases to replay.
+  bool checks_contents = true;
 };
 
 /// An output of at least this size has its data on a boundary of pages, if its format allows that.
@@ -28,6 +31,8 @@ void sort_by_numbers(std::vector<std::string>& paths);
 
 /// Checks that several formats share.
 void check_has_no_part(const Location& location);
+/// Throws UsageError if the column has `fields`, which only .npy can hold.
+void check_has_no_fields(const Column& column, const std::string& path);
 void check_not_truncated(const std::string& origin, std::uint64_t data_bytes,
                          std::uint64_t row_bytes, std::uint64_t rows);
 

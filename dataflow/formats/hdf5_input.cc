@@ -7,7 +7,7 @@
 #include "dataflow/formats/hdf5.h"
 #include "dataflow/formats/hdf5_dataset.h"
 #include "dataflow/formats/snapshot.h"
-#include "dataflow/formats/snapshot_copies.h"
+#include "dataflow/formats/snapshot_ids.h"
 #include "dataflow/formats/snapshot_kinds.h"
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/column_names.h"
@@ -306,6 +306,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
     pieces = {paths, parts, [windows](const std::string& part, const std::string& path) {
                 return open_one(part, windows, false, path);
               }};
+    pieces.are_one_whole = snapshot.is_piece();
   }
   for (const std::string& part : parts) {
     auto table = concatenate(
@@ -314,6 +315,7 @@ std::shared_ptr<const TableReader> open_parts(const Location& location,
           return open_one(part, windows, is_alone, path, keys);
         });
     snapshot.check_is_whole(part, *table, paths);
+    pieces.rows.push_back(table->rows);
     for (const std::vector<std::string>& same : copies) {
       // Files without rows may well be the same.
       if (const auto copy = open_one(part, windows, false, same[0]); !copy || copy->rows == 0)
@@ -349,7 +351,8 @@ class WindowedTable : public TableReader {
  public:
   WindowedTable(Job& job, const Location& location)
       : windows_(std::make_shared<Windows>(&job, job.threads())),
-        table_(open_parts(location, windows_, pieces_)) {
+        table_(open_parts(location, windows_, pieces_)),
+        checks_ids_(location.checks_contents) {
     TableReader::operator=(*table_);
   }
 
@@ -360,12 +363,14 @@ class WindowedTable : public TableReader {
   void check_unchanged() const override { windows_->release(); }
   void compare_pieces(Job* job) const override {
     check_rows_differ(job, pieces_, *windows_, job != nullptr ? Order::any : Order::same);
+    if (checks_ids_) check_ids_differ(job, pieces_, *windows_);
   }
 
  private:
   std::shared_ptr<Windows> windows_;
   Pieces pieces_;
   std::shared_ptr<const TableReader> table_;
+  bool checks_ids_;
 };
 
 }  // namespace
@@ -379,6 +384,7 @@ std::shared_ptr<const TableReader> open_hdf5_alone(const Location& location, int
   Pieces pieces;
   auto table = open_parts(location, windows, pieces);
   check_rows_differ(nullptr, pieces, *windows, Order::any);
+  check_ids_differ(nullptr, pieces, *windows);
   return table;
 }
 

@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "dataflow/tables/encoding.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow::hdf5 {
@@ -180,7 +181,9 @@ Handle without_times(hid_t kind) {
 
 Handle open_for_reading(const std::string& path) {
   const Handle access = access_to(path);
-  return Handle(H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access), path + ": HDF5 can't open it");
+  const hid_t file = H5Fopen(path.c_str(), H5F_ACC_RDONLY, *access);
+  if (file < 0) check_is_not_packed(InputFile(path, std::nullopt, 0));
+  return Handle(file, path + ": HDF5 can't open it");
 }
 
 std::vector<std::string> names_in(hid_t group) {

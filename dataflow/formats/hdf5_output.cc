@@ -24,6 +24,7 @@ void add_text_attribute(hid_t object, const char* name, const std::string& text,
 
 Placement add_dataset(hid_t group, const std::string& path, std::uint64_t rows,
                       const Column& column) {
+  check_has_no_fields(column, path);
   std::string name = column.name.empty() ? "data" : without_slashes(column.name);
   while (H5Lexists(group, name.c_str(), H5P_DEFAULT) > 0) name += '_';
   const std::string failure = fmt::format("{}: HDF5 can't make the dataset '{}'", path, name);

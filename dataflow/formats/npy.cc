@@ -8,6 +8,7 @@
 #include "dataflow/tables/annotations.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/dtype.h"
+#include "dataflow/tables/encoding.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
@@ -58,6 +59,7 @@ class NpyReader : public TableReader {
     std::uint32_t length = 0;
     std::memcpy(&length, &preamble[kLengthOffset], length_bytes);
     if (!preamble.starts_with(kMagic) || length > kMaxHeaderBytes) {
+      check_is_not_packed(InputFile(origin, std::nullopt, 0));
       throw UsageError(origin + ": this is not a .npy file");
     }
     data_offset_ = kLengthOffset + length_bytes + length;
@@ -69,12 +71,14 @@ class NpyReader : public TableReader {
     const std::vector<std::uint64_t> shape = dictionary.at("shape").as_shape();
     const bool plain = dictionary.at("descr").kind == Literal::Kind::string;
     by_column_ = dictionary.at("fortran_order").text == "True" && shape.size() > 1;
-    if (shape.empty() || (!plain && shape.size() > 1) || (by_column_ && shape.size() > 2)) {
+    if (shape.empty() || (by_column_ && shape.size() > 2)) {
       throw UsageError(
           fmt::format("the shape {} is not supported for this array", spell_shape(shape)));
     }
     rows = shape[0];
-    if (plain) columns[0].shape.assign(shape.begin() + 1, shape.end());
+    const std::vector of_row(shape.begin() + 1, shape.end());
+    if (plain) columns[0].shape = of_row;
+    if (!plain && !of_row.empty()) columns = {column_of_records(dictionary.at("descr"), of_row)};
     if (row_bytes(columns) == 0) throw UsageError("its rows are empty");
   }
 
@@ -86,7 +90,7 @@ class NpyReader : public TableReader {
 std::string header_for(std::uint64_t rows, const Columns& columns, const std::string& comment) {
   const std::string descr = descr_of(columns);
   std::vector<std::uint64_t> shape{rows};
-  if (!descr.starts_with('[')) {
+  if (is_plain(columns)) {
     shape.insert(shape.end(), columns[0].shape.begin(), columns[0].shape.end());
   }
   std::string text = fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}, }}", descr,

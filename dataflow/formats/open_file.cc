@@ -34,6 +34,8 @@ class InputStamp {
   const std::vector<std::string>& paths() const { return paths_; }
   /// False in a run that an older version began, which has no phases for that.
   bool compares_pieces() const { return compares_pieces_; }
+  /// See Location.
+  bool checks_contents() const { return checks_contents_; }
   const std::optional<ClusterSize>& cluster() const { return cluster_; }
   std::uint64_t saved_digest() const { return saved_digest_; }
 
@@ -47,7 +49,7 @@ class InputStamp {
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
   std::uint64_t saved_digest_ = 0;
-  bool compares_pieces_ = false;
+  bool compares_pieces_ = false, checks_contents_ = false;
   std::optional<ClusterSize> cluster_;
 };
 
@@ -156,6 +158,7 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     phase.min("least_digest", digest);
     phase.max("greatest_digest", digest);
     phase.max("compares_pieces", 1);
+    phase.max("checks_contents", 1);
     count_worker(job, phase);
     if (job.takes_checkpoints()) {
       const Slices slices(paths_);
@@ -170,6 +173,7 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   cluster_ = cluster_size_in(job, saved);
   saved_digest_ = saved.integer("bytes");
   compares_pieces_ = saved.integer("compares_pieces") != 0;
+  checks_contents_ = saved.integer("checks_contents") != 0;
   if (saved.integer("least_digest") != saved.integer("greatest_digest")) {
     throw UsageError(describe() + kCopiesDiffer);
   }
@@ -294,7 +298,7 @@ class StampedTable : public TableReader {
   StampedTable(Job& job, const Format& format, const Location& location)
       : stamps_{InputStamp(job, location.paths)},
         table_(format.open(job, {stamps_[0].paths(), location.part, location.key_columns,
-                                 location.keeps_empty_rows})) {
+                                 location.keeps_empty_rows, stamps_[0].checks_contents()})) {
     const std::vector<std::string> named = stamps_[0].paths();
     TableReader::operator=(*table_);
     first_cluster = stamps_.front().cluster();

@@ -58,21 +58,6 @@ Finding examine(const Pieces& pieces, const std::string& part, const std::string
   return {};  // The job may not need what can't be read here. If it does, it will say so.
 }
 
-std::vector<Finding> find_all(Job* job, Windows& windows, std::uint64_t count,
-                              const std::function<Finding(std::uint64_t)>& find) {
-  if (job == nullptr) {
-    std::vector<Finding> findings;
-    for (std::uint64_t item = 0; item < count; ++item) findings.push_back(find(item));
-    windows.release();
-    return findings;
-  }
-  const Results results = job->phase("compare the pieces of the input", [&](Phase& phase) {
-    phase.for_each(count, [&](std::uint64_t item) { phase.gather("findings", item, find(item)); });
-    windows.release();
-  });
-  return results.gathered<Finding>("findings");
-}
-
 /// Those that agree with another one, each next to its equals.
 std::vector<Suspect> with_equals(std::vector<Suspect> suspects) {
   std::ranges::stable_sort(suspects, {}, &Suspect::key);
@@ -103,9 +88,10 @@ void check_group(Job* job, const Pieces& pieces, Windows& windows, const std::st
       for (std::uint64_t row = 0; row == 0 || row < end; row += kRowsPerItem)
         items.emplace_back(&suspect, Range{row, std::min(row + kRowsPerItem, end)});
     }
-    const auto findings = find_all(job, windows, items.size(), [&](std::uint64_t item) {
-      return examine(pieces, test.first, items[item].first->path, items[item].second);
-    });
+    const auto findings = find_all<Finding>(
+        job, "compare the pieces of the input", windows, items.size(), [&](std::uint64_t item) {
+          return examine(pieces, test.first, items[item].first->path, items[item].second);
+        });
     if (findings.size() != items.size()) throw UsageError(pieces.paths[0] + ": it has changed");
     for (auto found = findings.begin(); const auto& [suspect, range] : items) {
       suspect->rows = range.begin == 0 ? found->rows : std::min(suspect->rows, found->rows);

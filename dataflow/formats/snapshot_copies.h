@@ -14,7 +14,27 @@ struct Pieces {
   std::function<std::shared_ptr<const TableReader>(const std::string& part,
                                                    const std::string& path)>
       open;
+  std::vector<std::uint64_t> rows;  ///< Of each part, in all files together.
+  bool are_one_whole = false;  ///< Otherwise each file is a snapshot, such as one of two galaxies.
 };
+
+/// What `find` returns for each of `count` items, in a phase of that name or, without a `job`, on
+/// the caller's thread. Releases the `windows` afterward.
+template <class Finding>
+std::vector<Finding> find_all(Job* job, const char* name, Windows& windows, std::uint64_t count,
+                              const std::function<Finding(std::uint64_t)>& find) {
+  if (job == nullptr) {
+    std::vector<Finding> findings;
+    for (std::uint64_t item = 0; item < count; ++item) findings.push_back(find(item));
+    windows.release();
+    return findings;
+  }
+  const Results results = job->phase(name, [&](Phase& phase) {
+    phase.for_each(count, [&](std::uint64_t item) { phase.gather("findings", item, find(item)); });
+    windows.release();
+  });
+  return results.gathered<Finding>("findings");
+}
 
 /// Of a copy's rows. To find one in the same order, a few rows of each sound file are enough.
 enum class Order { any, same };

@@ -19,7 +19,7 @@ bool is_text(const Column& column) { return column.type[1] == 'S' || column.type
 bool can_be_joined(const Columns& some, const Columns& others) {
   return std::ranges::equal(some, others, [](const Column& a, const Column& b) {
     const bool are_alike = is_text(a) ? b.type.starts_with(a.type.substr(0, 2)) : a.type == b.type;
-    return a.name == b.name && are_alike && a.shape == b.shape;
+    return a.name == b.name && are_alike && a.shape == b.shape && a.fields == b.fields;
   });
 }
 
@@ -88,7 +88,8 @@ void join_nulls(const TableReader& file, const Columns& columns, const TableRead
 
 class Concatenation : public TableReader {
  public:
-  Concatenation(std::vector<std::string> paths, OpenOne open, std::size_t open_files)
+  Concatenation(std::vector<std::string> paths, OpenOne open, const SeeOne& see,
+                std::size_t open_files)
       : paths_(std::move(paths)), open_(std::move(open)), opened_(open_files) {
     for (const std::string& path : paths_) {
       const auto file = open_(path);
@@ -97,6 +98,7 @@ class Concatenation : public TableReader {
         files_without_rows.insert(path);
         continue;
       }
+      if (see) see(path, *file);
       adopt_columns(*file);
       files.insert(file->files.begin(), file->files.end());
       unreadable.insert(file->unreadable.begin(), file->unreadable.end());
@@ -285,11 +287,12 @@ void merge_annotations(const TableReader& file, TableReader& whole) {
 }
 
 std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
-                                               OpenOne open) {
-  if (paths.size() == 1) {
-    if (auto only = open(paths[0])) return only;
+                                               OpenOne open, const SeeOne& see) {
+  if (auto only = paths.size() == 1 ? open(paths[0]) : nullptr) {
+    if (see) see(paths[0], *only);
+    return only;
   }
-  return std::make_shared<Concatenation>(std::move(paths), std::move(open), threads + 1);
+  return std::make_shared<Concatenation>(std::move(paths), std::move(open), see, threads + 1);
 }
 
 std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,

@@ -37,10 +37,13 @@ void merge_annotations(const TableReader& file, TableReader& whole);
 /// May return null for a file that adds no rows.
 using OpenOne = std::function<std::shared_ptr<const TableReader>(const std::string& path)>;
 
+/// Is shown each file that adds columns or rows, once and in order, while they are joined.
+using SeeOne = std::function<void(const std::string& path, const TableReader& file)>;
+
 /// The rows of all the files, which must have the same columns, but for the widths of text.
 /// Only a few files are open at a time: one for each of the `threads` that read.
 std::shared_ptr<const TableReader> concatenate(int threads, std::vector<std::string> paths,
-                                               OpenOne open);
+                                               OpenOne open, const SeeOne& see = nullptr);
 
 /// Only those columns, in that order, and then their masks.
 std::shared_ptr<const TableReader> select_columns(std::shared_ptr<const TableReader> table,

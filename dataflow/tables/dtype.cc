@@ -141,6 +141,13 @@ Columns columns_of(const Literal& descr) {
   return columns;
 }
 
+Column column_of_records(const Literal& descr, std::vector<std::uint64_t> shape) {
+  const Columns fields = columns_of(descr);
+  return checked({.type = fmt::format("|V{}", row_bytes(fields)),
+                  .shape = std::move(shape),
+                  .fields = descr_of(fields)});
+}
+
 std::string spell_shape(const std::vector<std::uint64_t>& shape) {
   return fmt::format("({}{})", fmt::join(shape, ", "), shape.size() == 1 ? "," : "");
 }
@@ -163,6 +170,7 @@ std::vector<std::string> spelled_names(const Columns& columns) {
 }
 
 std::string descr_of(const Columns& columns) {
+  if (is_plain(columns) && !columns[0].fields.empty()) return columns[0].fields;
   if (is_plain(columns)) return fmt::format("'{}'", columns[0].type);
   std::vector<std::string> fields;
   const std::vector<std::string> names = spelled_names(columns);
@@ -182,7 +190,10 @@ Columns columns_of_record(const std::string& type, std::uint64_t record_bytes) {
   if (type.starts_with('[')) {
     columns = columns_of(Literal::parse(type));
   } else if (type.starts_with('(')) {
-    columns = {checked({"", type.substr(type.find(')') + 1), Literal::parse(type).as_shape()})};
+    const std::string element = type.substr(type.find(')') + 1);
+    const std::vector<std::uint64_t> shape = Literal::parse(type).as_shape();
+    columns = {element.starts_with('[') ? column_of_records(Literal::parse(element), shape)
+                                        : checked({"", element, shape})};
   } else {
     columns = {checked({"", type})};
   }
@@ -195,7 +206,9 @@ Columns columns_of_record(const std::string& type, std::uint64_t record_bytes) {
 
 std::string record_type_of(const Columns& columns) {
   if (!is_plain(columns)) return descr_of(columns);
-  return (columns[0].shape.empty() ? "" : spell_shape(columns[0].shape)) + columns[0].type;
+  const Column& only = columns[0];
+  return (only.shape.empty() ? "" : spell_shape(only.shape)) +
+         (only.fields.empty() ? only.type : only.fields);
 }
 
 }  // namespace epocharray::dataflow

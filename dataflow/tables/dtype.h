@@ -23,6 +23,8 @@ struct Literal {
 bool is_plain(const Columns& columns);
 /// From "'<f8'" or "[('id', '<u8'), ...]". Nested records and Python objects are refused.
 Columns columns_of(const Literal& descr);
+/// The one column of an array of such records, whose rows have that shape.
+Column column_of_records(const Literal& descr, std::vector<std::uint64_t> shape);
 /// The columns' names as NumPy can have them: unique, and without quotes or bytes beyond ASCII.
 std::vector<std::string> spelled_names(const Columns& columns);
 /// The reverse of columns_of, without the shape of a plain array.

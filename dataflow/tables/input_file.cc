@@ -21,6 +21,14 @@ constexpr std::uint64_t kKeptBytes = 64 << 10;
 constexpr std::uint64_t kMostStates = 64;
 constexpr std::uint64_t kLeastIntervalBlocks = 8;
 
+bool is_gzipped(const std::string& path) {
+  if (without_gz(path) != path) return true;
+  const File file(path, O_RDONLY);
+  std::string start(std::min<std::uint64_t>(kGzipMagic.size(), file.size()), '\0');
+  file.read(0, std::as_writable_bytes(std::span(start)));
+  return start == kGzipMagic;
+}
+
 }  // namespace
 
 /// ISA-L keeps its window inside its struct, so inflating can go on from a copy of the struct.
@@ -86,8 +94,11 @@ class GzipReader::Cursor {
     inflater.avail_in = input_.size();
     inflater.next_out = room.data();
     inflater.avail_out = room.size();
-    if (isal_inflate(&inflater) != ISAL_DECOMP_OK)
-      throw UsageError(file_.path() + ": it is damaged, or was not made by gzip");
+    if (isal_inflate(&inflater) != ISAL_DECOMP_OK) {
+      throw UsageError(file_.path() +
+                       ": it is damaged, or was not made by gzip. If it was not, take .gz off its "
+                       "name");
+    }
     const bool is_stuck = input_.empty() && inflater.avail_out == room.size();
     if (is_stuck && inflater.block_state != ISAL_BLOCK_FINISH)
       throw UsageError(file_.path() + ": the file is truncated");
@@ -169,8 +180,8 @@ InputFile::InputFile(const std::string& path, std::optional<std::uint64_t> infla
 }
 
 InputFiles::InputFiles(Job& job, const std::vector<std::string>& paths) : threads_(job.threads()) {
-  std::vector<std::string> gzipped = paths;
-  std::erase_if(gzipped, [](const std::string& path) { return without_gz(path) == path; });
+  std::vector<std::string> gzipped;
+  std::ranges::copy_if(paths, std::back_inserter(gzipped), is_gzipped);
   if (gzipped.empty()) return;
   const Results results = job.phase("inflate " + gzipped[0], [&](Phase& phase) {
     phase.for_each(gzipped.size(), [&](std::uint64_t index) {

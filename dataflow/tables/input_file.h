@@ -13,6 +13,8 @@
 
 namespace epocharray::dataflow {
 
+inline constexpr std::string_view kGzipMagic = "\x1f\x8b";
+
 /// Reading a gzipped file at any offset, without a copy on disk and in bounded memory.
 ///
 /// Such a file can be inflated only from its start. So the inflater's state is saved at intervals,
@@ -69,8 +71,8 @@ class InputFile {
 
 class InputFiles {
  public:
-  /// Collective. If any files are gzipped, a phase finds their inflated sizes. Each file is
-  /// inflated by one thread.
+  /// Collective. If any files are gzipped, by their name or their first bytes, a phase finds their
+  /// inflated sizes. Each file is inflated by one thread.
   InputFiles(Job& job, const std::vector<std::string>& paths);
 
   std::shared_ptr<const InputFile> open(const std::string& path) const;

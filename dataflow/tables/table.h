@@ -32,6 +32,8 @@ struct Column {
   /// The table had no such column without a unit when its header was written. So if this one has
   /// none, its numbers may be in any unit.
   bool needs_unit = false;
+  /// If a row holds several records, their fields as NumPy spells them. `type` is then opaque.
+  std::string fields;
 
   std::uint64_t element_bytes() const;
   std::uint64_t bytes() const;
@@ -115,7 +117,7 @@ struct TableHeader {
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.
   std::vector<std::string> left_out;
-  /// The columns are only numbered, and their file had a comment that may say what they are.
+  /// The columns are only numbered, and a comment may say what they are, or one may count the rows.
   bool has_unread_names = false;
 
   /// Empties `kinds`, and notes their lengths in `lost_softening`.

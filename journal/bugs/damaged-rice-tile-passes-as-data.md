@@ -6,9 +6,9 @@
 
 **Cause.** Rice has no checksum of its own, and `DATASUM` is not checked.
 
-**Fix.** Whoever reads the first row of such a table has CFITSIO verify its `DATASUM`. A check at the opening would make every worker read all of every file.
-So a read that leaves out the first row checks nothing. Without a `DATASUM`, nothing can show the damage.
+**Fix.** A phase at the opening has CFITSIO verify the `DATASUM` of each such table, on one worker. At first, whoever read row 0 did that, so a program that read only other rows checked nothing.
+Without a `DATASUM`, nothing can show the damage.
 
 **Test.** `test_a_flipped_bit_in_a_rice_tile_is_refused` in tests/cluster/test_catalogues.py.
 
-**Cost.** Each worker that reads the first row reads the whole compressed table once more.
+**Cost.** The whole compressed table is read once more.

@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone. The last line counts again, as `numpy.savetxt` writes it.
 
-**Test.** `test_a_title_above_commented_names_does_not_take_their_place` in tests/python/test_text_tables.py.
+**Test.** Since [a later fix](remark-becomes-the-names.md), `test_two_comments_that_may_be_the_names_give_none` in tests/python/test_text_tables.py.
 
-**Cost.** tests/known_bugs/remark-becomes-the-names is open again. Title and names have the same shape as names and remark, so only the words' meaning tells them apart. To refuse all such files would refuse those of `savetxt` with a title.
+**Cost.** The remark became the names again. Title and names have the same shape as names and remark, so only the words' meaning tells them apart. To refuse all such files would refuse those of `savetxt` with a title.

@@ -85,17 +85,20 @@ def test_every_type_comes_out_of_a_tile_as_it_went_in(read, folder, algorithm):
     assert_same(read("in.fits.fz"), expected)
 
 
-def test_a_flipped_bit_in_a_rice_tile_is_refused(start, folder):
+def test_a_flipped_bit_in_a_rice_tile_is_refused(start, folder, make_store):
     numbers = np.random.default_rng(1).integers(1000, size=20_000, dtype="i4")
     path = fpack(folder, Table({"n": numbers}), FZALGOR="RICE_1", FZTILELN=1000)
     with fits.open(path) as file:
         heap = file.fileinfo(1)["datLoc"] + file[1].header["NAXIS1"] * file[1].header["NAXIS2"]
         last_tile = int(np.asarray(file[1].data)[-1][0][1])
     packed = bytearray(path.read_bytes())
+    (folder / "part0.fits.fz").write_bytes(packed)
     packed[heap + last_tile + 3] ^= 1  # A tile begins with its first value.
     path.write_bytes(packed)
     command = start("import", path.name, "x", "--dir", "store", *CLUSTER)
     assert command.wait() == 2 and "DATASUM" in command.cause
+    path.rename(folder / "part1.fits.fz")
+    make_store("other").passes("Driven.RefusesDamagedTilesAtTheirOpening")
 
 
 def with_keyword(content, name, value):

@@ -196,7 +196,7 @@ GALAXIES = "359.9 0.0 0.11\n0.1 0.0 0.12\n358.0 0.0 0.13\n"
     "head",
     [
         "# Galaxies of the southern field\n\n# ra dec z\n",
-        "# Some southern galaxies\r\n \r\n# ra dec z\r\n",
+        "# Southern galaxies\r\n \r\n# ra dec z\r\n",
         "\n# ra dec z\n\n",
         "## ra dec z\n",
         "# ra dec z\n\n# Those of the first night\n",
@@ -220,6 +220,7 @@ def test_blank_lines_do_not_hide_the_units_of_ecsv(result, folder):
         "# ra dec z\n# Galaxies of the southern field\n" + GALAXIES,
         "# ra dec z\n# --------\n" + GALAXIES,
         "# ra dec z\n# RA and Dec\n" + GALAXIES,
+        "# Some southern galaxies\r\n \r\n# ra dec z\r\n" + GALAXIES,
         "# 1 ALPHA_J2000\n# 2 DELTA_J2000\n# 3 MAG\n" + GALAXIES,
         "# ra [deg] dec [deg]\n359.9 0\n0.1 0\n358 0\n",
     ],

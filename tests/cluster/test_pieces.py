@@ -55,6 +55,66 @@ def test_a_piece_of_another_run_is_refused(start, folder, other, words):
     assert words in refusal(command) if words else command.succeeds()
 
 
+def write_ids(folder, *pieces, dtype="u8", name="ParticleIDs"):
+    """Each piece has a list of ids for each kind, from PartType1 on."""
+    totals = [0, *(sum(map(len, kind)) for kind in zip(*pieces))]
+    for number, kinds in enumerate(pieces):
+        with h5py.File(folder / f"snap.{number}.h5", "w") as file:
+            random = np.random.default_rng(number)
+            for kind, ids in enumerate(kinds, 1):
+                file[f"PartType{kind}/Coordinates"] = random.random((len(ids), 3))
+                file[f"PartType{kind}/{name}"] = random.permutation(np.array(ids, dtype))
+            file.create_group("Header").attrs.update(
+                NumPart_ThisFile=[0, *map(len, kinds)], NumPart_Total=totals,
+                NumFilesPerSnapshot=len(pieces))
+
+
+@pytest.mark.parametrize(
+    "pieces, dtype",
+    [
+        ([[range(100)], [range(50, 150)]], "i8"),
+        ([[range(5000)], [[17, *range(5001, 7000)]], [range(7000, 9000)]], ">u4"),
+        ([[range(5000)], [[4999, *range(5001, 8000), 8001, *range(8001, 9000)]]], "u8"),
+        ([[range(0, 8000, 2)], [[18, *range(8002, 16000, 2)]]], "i4"),
+        ([[range(1, 70_000, 7)], [range(63_001, 140_000, 7)]], "u8"),
+        ([[[1, 2], [3, 4]], [[3, 6], [7, 8]]], "u8"),
+    ],
+    ids=["crowded", "one repeat", "the right sum", "every other", "gaps", "among kinds"],
+)
+def test_a_piece_that_repeats_ids_is_refused(start, folder, pieces, dtype):
+    write_ids(folder, *pieces, dtype=dtype)
+    for name in "snap.0.h5", "snap.*.h5":
+        cause = refusal(start("pairs", name, "--edges", "0,1", *SMALL))
+        assert "snap.0.h5 to snap." in cause and "occur twice" in cause
+    write_ids(folder, *pieces, dtype=dtype, name="TiledIDs")
+    start("pairs", "snap.0.h5", "--edges", "0,1", *SMALL).succeeds()
+
+
+@pytest.mark.parametrize(
+    "pieces, dtype",
+    [
+        ([[range(5, 300_005, 2)], [range(6, 300_006, 2)]], "u4"),
+        ([[[2, 4], [3, 9]], [[6, 8], [5, 7]]], "u8"),
+        ([[[1, 2], [1]], [[3], [2, 3]]], "u8"),
+        ([[[0, 0]], [[0, 0]]], "u8"),
+        ([[range(256)], [range(9)]], "u1"),
+        ([[[2**64 - 1, 0]], [[2**63, 2**63 - 1]]], "u8"),
+    ],
+    ids=["consecutive", "every other", "each kind from 1", "zeros", "wrapped", "extreme"],
+)
+def test_the_ids_of_a_sound_snapshot_pass(start, folder, pieces, dtype):
+    write_ids(folder, *pieces, dtype=dtype)
+    start("import", "snap.0.h5", "all", *STORE).succeeds()
+
+
+def test_whole_snapshots_may_share_their_ids(start, folder):
+    for name in "galaxy_0.h5", "galaxy_1.h5":
+        write_piece(folder / name, 1)
+        with h5py.File(folder / name, "a") as file:
+            file["PartType1/ParticleIDs"] = np.arange(5)
+    start("import", "galaxy_*.h5", "all", *STORE).succeeds()
+
+
 def test_a_piece_of_a_catalogue_may_lack_a_group_only_if_it_has_no_haloes(start, folder):
     for number, count in enumerate([0, 3, 0]):
         with h5py.File(folder / f"fof.{number}.h5", "w") as file:

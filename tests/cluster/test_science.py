@@ -178,7 +178,7 @@ def test_a_redshift_is_not_taken_for_the_third_of_X_Y_Z(nearest, folder):
     assert_allclose(nearest("in.csv"), nearest_in_space(POSITION))
 
 
-@pytest.mark.parametrize("header", ["ra,dec,z", "made by hand\nra dec z"])
+@pytest.mark.parametrize("header", ["ra,dec,z", "made by hand today\nra dec z"])
 def test_names_in_a_comment_are_names(nearest, folder, header):
     np.savetxt(folder / "in.csv", np.transpose([RA, DEC, MASS]), delimiter=",", header=header)
     assert_allclose(nearest("in.csv"), nearest_on_sky(RA, DEC), rtol=1e-9)
@@ -722,7 +722,7 @@ def test_a_row_that_begins_with_an_error_of_a_spreadsheet_is_no_comment(run, ref
     ("lattice.csv", "x,y,z\n0,1,2\n0.5,1,2\n", 2), ("savetxt.csv", "# x y z\n0,1,2\n0.5,1.0,2.5\n", 2),
     ("quoted.csv", 'name,x\n"#1",2\n# Vega,3\n#\n#the end\n', 1), ("hashed_names.csv", "#name,x\nVega,2\n", 1),
     ("r.csv", "1.5,NA,2.5\n1,2,3\n", 2), ("sodium.csv", "name,NA\nVega,2\n", 1),
-    ("stray.tsv", "x\ty\tz\n1\t2\t3\n\t\t\n\t\n", 2)])
+    ("stray.tsv", "x\ty\tz\n\t\t\n\t\n1\t2\t3\n", 2)])
 def test_no_line_of_text_is_wrongly_taken_for_a_row_or_for_names(run, folder, name, text, rows):
     (folder / name).write_text(text)
     assert f"stored {rows} rows" in run("import", name, "x", *STORE).stdout

@@ -324,7 +324,11 @@ def test_a_sorted_copy_in_place_of_a_piece_is_refused(start, run, folder, ids):
     write(0, seed=0)
     write(1, seed=1)
     write(2, seed=0, speeds=np.arange(50_000.0)[::-1])
-    assert "stored 300000 rows" in run("import", "snap.0.hdf5", "x", "--dir", "store").stdout
+    if ids is not None and ids.any():
+        command = start("import", "snap.0.hdf5", "x", "--dir", "store", *CLUSTER)
+        assert command.wait() == 2 and "ParticleIDs of PartType1 occur twice" in command.stderr
+    else:
+        assert "stored 300000 rows" in run("import", "snap.0.hdf5", "x", "--dir", "store").stdout
     write(2, seed=0, order=np.random.default_rng(7).permutation(50_000))
     for name in "snap.1.hdf5", "snap.*.hdf5:PartType1/Speeds":
         command = start("import", name, "y", "--dir", "store", *CLUSTER)

@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string text(data, data + size);
   const Dialect dialects[] = {{},
                               {'\t'},
-                              {' ', {false, true}},
+                              {' ', {0, 2}},
                               {.quotes_span_lines = true},
                               {';'},
                               {.separator = ' ', .tab_is_space = true}};

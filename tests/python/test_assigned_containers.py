@@ -117,15 +117,22 @@ def test_rows_of_fits_fill_rows_of_numbers(job):
     assert_array_equal(x[:], [(0, 2), (1, np.nan), (2, 0), (0, 2)])
 
 
-def test_a_blank_number_of_an_ascii_table_is_missing(job, tmp_path):
+def test_a_blank_number_of_an_ascii_table_may_be_missing_or_filled_with_0(job, tmp_path):
     columns = [fits.Column(name, "I5", array=[1, value]) for name, value in zip("xyz", (7, 77, 2))]
     fits.TableHDU.from_columns(columns).writeto(path := tmp_path / "in.fits")
     path.write_bytes(path.read_bytes().replace(b"   77", b"     "))
-    with pytest.raises(ea.UsageError, match="row 1"):
-        ea.knn(fits.getdata(path), 1)
+    rows = fits.getdata(path)
+    rows["y"][1] = 0
+    for skip_bad in False, True:
+        with pytest.raises(ea.UsageError, match="row 1 is blank"):
+            ea.knn(rows, 1, skip_bad=skip_bad)
     x = job.array("x", 2, [(name, "f8") for name in "xyz"])
-    x[:] = fits.getdata(path)
-    assert_array_equal(x["y"], [1, np.nan])
+    for given in rows, list(rows):
+        with pytest.raises(ea.UsageError, match="is blank.*by its name.*Table"):
+            x[:] = given
+    x[:] = Table(rows)
+    assert_array_equal(x["y"], [1, 0])
+    assert_array_equal(ea.knn(path, 1, reference=np.eye(3), skip_bad=True)["distances"][1], np.nan)
 
 
 def test_numbers_that_are_set_in_an_ascii_table_are_not_missing(job, tmp_path):
@@ -141,3 +148,23 @@ def test_numbers_that_are_set_in_an_ascii_table_are_not_missing(job, tmp_path):
     rows["y"][1] = 5
     x[:] = rows
     assert x[:].tolist() == [(0, 0), (7, 5)]
+
+
+def test_an_arrow_table_without_rows_has_no_points():
+    table = pytest.importorskip("pyarrow").table({"position": [[1.0, 2, 3]]})
+    assert len(ea.knn(table.filter([False]), 1, reference=np.eye(3))) == 0
+
+
+@pytest.mark.parametrize("chunks", [None, (2, 1)])
+def test_records_on_two_axes_go_to_npy_and_back(job, chunks):
+    mesh = np.array([(n, n / 4) for n in range(6)], [("count", "i4"), ("mean", "f8")]).reshape(3, 2)
+    x = job.array("x", mesh.shape, mesh.dtype, chunks=chunks)
+    job.phase("fill", lambda phase: x.__setitem__(slice(None), mesh))
+    ea.export(x, "out.npy")
+    np.save("columns.npy", np.asfortranarray(mesh))
+    for name in "out.npy", "columns.npy":
+        ea.export(ea.import_file(job, name, name[:3]), "back.npy")
+        assert_array_equal(np.load("back.npy"), mesh)
+    for name in "out.h5", "out.fits", "out.csv":
+        with pytest.raises(ea.UsageError, match="only a .npy file"):
+            ea.export(x, name)

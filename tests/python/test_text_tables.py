@@ -1,6 +1,7 @@
 """Text tables as programs and people write them give the rows of a clean one, or a refusal."""
 
 import itertools
+import re
 import sys
 import warnings
 
@@ -67,6 +68,7 @@ def read(job, tmp_path):
         ("a.tsv", "x\ty\tz\n \t \t \n----\t---\t--\n" + lines("\t"), XYZ),
         ("a.txt", "x y z\n---- --- ---\n" + lines(" "), XYZ),
         ("a.txt", lines(", "), UNNAMED),
+        ("a.tsv", "x\ty\tz\r\n" + lines("\t", "\r\n") + "\t\t\r\n\t\t\r\n", XYZ),
         ("a.txt", lines(",\t"), UNNAMED),
     ],
     ids=lambda value: repr(value)[:40],
@@ -93,6 +95,11 @@ def test_an_ordinary_file_has_the_rows_of_a_clean_one(read, name, text, names):
         ("a.txt", "1 2 3,+4 5 6\n", [(b"1 2 3", b"+4 5 6")]),
         ("a.tsv", "x\trefs\n1.5\t1,2\n", [(1.5, b"1,2")]),
         ("a.txt", '"x" "y"\n"1" 0.5 1\n"2" 1.5 2\n', [(1, 0.5, 1), (2, 1.5, 2)]),
+        ("a.csv", "\u22121.5,\u22122\n3,4\n", [(-1.5, -2), (3, 4)]),
+        ("a.csv", "x,note\n1,\u22122\n2,b\n", [(1, "\u22122".encode()), (2, b"b")]),
+        ("a.txt", '"x" "note"\n"1" 7 "a, 5\\" apart"\n"2" 8 "\\"b\\""\n',
+         [(1, 7, b'a, 5" apart'), (2, 8, b'"b"')]),
+        ("a.tsv", '"x"\t"in"\t"out"\n7\t"C:\\"\t"D:\\"\n', [(7, b"C:\\", b"D:\\")]),
         ("a.csv", "x\n87651234567890128\n1.5\n", [(87651234567890128.0,), (1.5,)]),
         ("a.csv", "x\n-9007199254740993\n1.5\n", [(b"-9007199254740993",), (b"1.5",)]),
     ],
@@ -119,6 +126,13 @@ def test_a_row_without_values_keeps_its_number(read, name, text, count):
     [
         ("a.csv", "Bright stars,,\nx,y,z\n" + lines(), "line 2 has no number.*title"),
         ("a.csv", "x,y,z\n,pc,pc\n" + lines(), "line 2 has no number.*units"),
+        ("a.csv", "Bright stars,,\n,,\n" + lines(), "line 1 may be a title"),
+        ("a.csv", "1.5,?,3\n" + lines(), "line 1 may be names, or a row"),
+        ("a.csv", "about 1,2,3\n" + lines(), "line 1 may be names, or a row"),
+        ("a.csv", "Vega,<0.1,3,?\n" + lines(start="M1,"), "line 1 may be names, or a row"),
+        ("a.dat", "1.0D+00 2.0D+00\n3.0D+00 4.0D+00\n", "line 1 may be names, or a row"),
+        ("a.tsv", "x\ty\n1\t0.5\t1.5\n", "first column has no name, as R"),
+        ("a.csv", 'x,note\n1,"a\nb"\n', "line 2 has a quote.*goes on in the next line"),
         ("a.dat", "id\tx y z\n7\t1 2 3\n", "by tabs or by blanks"),
         ("a.dat", "7\t1 2 3\n8\t4 5 6\n", "by tabs or by blanks"),
         ("a.txt", "1,5\t2,5\n3,5\t4,5\n", "by commas or by tabs"),
@@ -144,6 +158,33 @@ def test_empty_rows_are_left_out_only_where_no_id_changes(read, tmp_path):
 
 def test_a_first_row_without_numbers_can_be_marked_as_advised(read):
     assert len(read("a.csv", "# epocharray reads as text: a,b\na,b\nX,Y\n1,2\n")) == 2
+
+
+def test_a_field_that_spans_lines_can_be_marked_as_advised(read):
+    rows = read("a.csv", '# epocharray reads as text: note\nx,note\r\n1,"a\nb"\r\n2,c\r\n')
+    assert rows.tolist() == [(1, b"a\nb"), (2, b"c")]
+
+
+def test_names_that_are_mostly_numbers_are_read_in_quotes(job, read, tmp_path):
+    rows = read("a.csv", '"id","3.6","4.5"\n' + lines())
+    assert (rows.dtype.names, rows.tolist()) == (("id", "3.6", "4.5"), ROWS)
+    ea.export(ea.import_file(job, tmp_path / "a.csv", "bands"), tmp_path / "b.csv")
+    assert_array_equal(read("b.csv"), rows)
+
+
+@pytest.mark.parametrize("delimiter, gap", [(",", ""), (" ", '""')])
+def test_a_missing_vector_of_ecsv_lacks_all_its_parts(read, tmp_path, delimiter, gap):
+    Table({"v": [[7.0, 7], [1, 2]], "x": [3, 4]}).write(tmp_path / "a.ecsv", delimiter=delimiter)
+    text = re.sub(r'"?\[7.0,7.0\]"?', gap, (tmp_path / "a.ecsv").read_text())
+    assert_array_equal(read("a.ecsv", text).tolist(), [(np.nan, np.nan, 3), (1, 2, 4)])
+
+
+def test_a_field_of_the_sky_may_go_on_beyond_360_degrees(tmp_path):
+    (path := tmp_path / "a.csv").write_text("ra,dec\n359.9,0\n360.1,0\n0.15,0\n")
+    assert_allclose(ea.knn(path, k=1)["distances"].ravel(), [0.2, 0.05, 0.05])
+    path.write_text("ra,dec\n1,0\n999,0\n")
+    with pytest.raises(ea.UsageError, match="row 1 has 999 in 'ra'"):
+        ea.knn(path, k=1)
 
 
 def test_an_import_names_the_line_that_makes_text_of_numbers(read):
@@ -279,12 +320,40 @@ def test_an_output_whose_last_row_is_named_total_is_read_back(job, read, tmp_pat
     assert read("a.csv", (tmp_path / "out.csv").read_text()).tolist() == rows.tolist()
 
 
-def test_a_title_above_commented_names_does_not_take_their_place(read):
-    for title, names in itertools.product(("X vs Y", "RA Dec catalogue"), ("time in out", "l b r")):
-        rows = read("a.dat", f"# {title}\n# {names}\n" + lines(" "))
-        assert rows.dtype.names == tuple(names.split())
-    for head in "# a b c\n# x y z\n", "x y z\n# last run only\n":
-        assert read("a.dat", head + lines(" ")).dtype.names == XYZ
+@pytest.mark.parametrize("other", ["made by hand", "X vs Y", "RA Dec catalogue", "deg rad pc"])
+def test_two_comments_that_may_be_the_names_give_none(read, tmp_path, other):
+    for head in "# {names}\n# {other}\n", "# {other}\n# {names}\n", "# {names}\n\n# {other}\n":
+        with pytest.warns(UserWarning, match="only numbered.*without #"):
+            rows = read("a.dat", head.format(names="x y z", other=other) + lines(" "))
+        assert (rows.dtype.names, rows.tolist()) == (UNNAMED, ROWS)
+        with pytest.raises(ea.UsageError, match="no clear names"):
+            ea.knn(tmp_path / "a.dat", k=1)
+        advised = head.replace("# {names}", "x y z").format(other=other)
+        assert read("a.dat", advised + lines(" ")).dtype.names == XYZ
+    twice = "# X Y Z\n# one more remark here\n# x y z\n"
+    assert read("a.dat", twice + lines(" ")).dtype.names == XYZ
+
+
+@pytest.mark.parametrize(
+    "form, numbers",
+    [
+        ('"{}" {} {}', [1, 2, 3, 4]),
+        ('"{}",{},{}', [7, 2]),
+        ("{} {} {}", [1, 2, 3]),
+        ("{},{},{}", [0, 1, 2, 3]),
+        ("{}\t{}\t{}", range(900, 100, -30)),
+    ],
+)
+def test_the_numbers_of_rows_are_no_coordinate(job, tmp_path, form, numbers):
+    plane = np.random.default_rng(1).random((len(numbers), 2))
+    text = "".join(form.format(number, *point) + "\n" for number, point in zip(numbers, plane))
+    (path := tmp_path / "a.txt").write_text(text)
+    with pytest.warns(UserWarning, match="only numbered"):
+        ea.export(ea.import_file(job, path, "rows"), tmp_path / "a.npy")
+    for given in path, tmp_path / "a.npy":
+        with pytest.raises(ea.UsageError, match="may number the rows.*position='col2,col3'"):
+            ea.knn(given, k=1)
+    assert_array_equal(ea.knn(path, k=1, position="col2,col3"), ea.knn(plane, k=1))
 
 
 def test_a_search_that_skips_bad_rows_has_a_row_for_each_empty_one_at_the_end(job, tmp_path):

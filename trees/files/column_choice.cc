@@ -233,10 +233,11 @@ void choose_coordinates(const TableReader& table, ColumnChoice& chosen) {
     chosen.position = usual_position_in_plane(table);
   if (table.header.has_unread_names && !chosen.position.empty() && chosen.position[0] == "col1") {
     throw UsageError(fmt::format(
-        "{}: the comments above its rows don't clearly give the columns' names, so those may be "
-        "positions or angles. Say which, as in --position {} or --sky col1,col2, or put a line of "
-        "names, without #, straight above the rows",
-        table.origin, fmt::join(chosen.position, ",")));
+        "{}: its columns have no clear names, and either a comment stands above them or the first "
+        "may number the rows. Say which are the points, as in --position {}{} or --sky col1,col2, "
+        "or put a line of names, without #, straight above the rows",
+        table.origin, fmt::join(chosen.position, ","),
+        chosen.position.size() == 3 ? ", --position col2,col3" : ""));
   }
   if (chosen.position.empty() && chosen.sky.empty()) {
     const bool has_only_text = table.first_text.size() == columns.size();

@@ -172,6 +172,12 @@ std::string describe_doubtful_lines(const TableReader& table) {
                     " was taken for names, but may be a row with missing values. If it is a row, "
                     "put a line of names above it. If not, put the names in quotes");
   }
+  if (table.header.has_unread_names) {
+    parts.push_back(fmt::format(
+        "the columns of {} are only numbered, since it has no line that alone may be their names. "
+        "To name them, put such a line, without #, straight above the rows",
+        table.origin));
+  }
   if (table.last_empty_rows > 0) {
     parts.push_back(
         fmt::format("lines of separators alone that were left out at the end of {1}: {0}",

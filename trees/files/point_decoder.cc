@@ -90,10 +90,10 @@ PointDecoder::Fields PointDecoder::take(const Names& names, std::size_t count,
     const Column& column = columns_[index];
     const auto convert = converter_for(column);
     if (const auto text = table_->first_text.find(column.name); text != table_->first_text.end()) {
-      throw UsageError(
-          fmt::format("{} has no number in column '{}'. Write numbers as in -1234.5, without units "
-                      "or marks for thousands, and angles as decimals",
-                      text->second, column.name));
+      throw UsageError(fmt::format(
+          "{} has no number in column '{}'. Write numbers as in -1234.5, without units, "
+          "decimal commas or marks for thousands, and angles as decimals",
+          text->second, column.name));
     }
     if (convert == nullptr) {
       throw UsageError(fmt::format("{}: column '{}' holds {}, which can't be {}", table_->origin,

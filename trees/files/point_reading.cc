@@ -31,9 +31,11 @@ const char* check_coordinate(double x) {
 }
 
 const char* check_sky(std::size_t index, double value, bool is_parallax) {
-  if (index == 0)
-    return std::abs(value) <= 360 * kAngleSlack ? nullptr
-                                                : "is not within 360 degrees of 0 (see --units)";
+  if (index == 0) {  // A field that crosses 0 may go on beyond 360. But 999 marks a missing value.
+    return value >= -360 * kAngleSlack && value <= 720
+               ? nullptr
+               : "is not within 360 degrees of the range from 0 to 360 (see --units)";
+  }
   if (index == 1)
     return std::abs(value) <= 90 * kAngleSlack
                ? nullptr

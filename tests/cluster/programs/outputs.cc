@@ -88,6 +88,13 @@ TEST(Driven, ResumesAnInputThatAnOlderVersionHasStamped) {
   }
 }
 
+// A program need not read the first row of each file.
+TEST(Driven, RefusesDamagedTilesAtTheirOpening) {
+  Job job = Job::join();
+  EXPECT_THAT([&] { dataflow::open_file(job, "part?.fits.fz"); },
+              testing::ThrowsMessage<UsageError>(testing::ContainsRegex("part1.*DATASUM")));
+}
+
 // For one worker. Its first job stands for an older version, which measured a text of BYTES.
 TEST(Driven, WritesTextThatAnOlderVersionHasMeasured) {
   struct Sevens : TableReader {

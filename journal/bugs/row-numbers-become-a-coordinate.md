@@ -1,0 +1,11 @@
+# The rows' numbers became a coordinate
+
+**How it showed.** R's `write.table(col.names = FALSE)` and pandas' `to_csv(header=False)` put each row's number before it. `knn` took that, x and y for x, y and z.
+
+**Cause.** Any two or three unnamed columns were a position.
+
+**Fix.** Such a table gets the mark `has_unread_names`, which an import keeps, if its first column alone is quoted, or has distinct whole numbers beside fractions. Up to ten rows, those must count up from 0 or 1. A search then asks for `--position`.
+
+**Test.** `test_the_numbers_of_rows_are_no_coordinate` in tests/python/test_text_tables.py.
+
+**Cost.** Unnamed points whose x is another whole number in each row need `--position col1,col2,col3`.

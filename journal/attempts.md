@@ -30,7 +30,31 @@ not. The library gets the same calls from the same threads.
   on top of the first try. So after such a throw `recover` aborts the epoch itself.
 - The threads of `Job::for_each` carry no single attempt, since an item may outlast an abort. An item that calls `on` no longer does.
 
-**What is still assumed.** The body's own thread works for the running attempt. If a body resumes a generator or an event loop that holds an
-aborted attempt's work, and that work writes without a handle, it counts.
-
 **A wrong guess.** At first a thread that had called `Share::next` needed no handle either: bugs/thread-that-takes-an-item-does-old-work.md.
+
+## Work that can be suspended
+
+**The problem.** The body's own thread works for the running attempt. But a retry may resume a generator or an event loop that holds an
+aborted attempt's work. Release 0.3.0 guessed in Python which of that work was old. At each abort it searched the garbage collector's
+objects for generators, tasks and callbacks, marked their contexts, and patched two methods of each event loop. That took 410 lines, and
+still left a wrong answer: a thread that an old thread had started. It also refused some programs only after a fault, when a long run
+was already under way.
+
+| Option | Result |
+|---|---|
+| Mend the guess again | Each mend had brought the next bug: see the entries on old tasks in bugs/. It rests on private parts of asyncio. |
+| Trust the frames that have called `sync` or `recover` | Not built. It is safe, but if another task recovers, the first is refused only after a fault. |
+| **Such work always needs a handle** | Chosen. 80 lines, and a program's first run shows whether it obeys. |
+
+A change without a handle walks up its stack, as far as the running body, item or recipe. It is refused if it meets a generator, a
+coroutine or an event loop. So a coroutine may still run phases, whose bodies are plain functions.
+
+- `job.on` is refused there too, or old work could fetch a new handle. `phase.on` is not: each attempt has its own `Phase`.
+- Drops and resizes between phases or in the setup are free. The library repeats those itself, and a context manager that drops its
+  scratch array is common.
+- A notebook's cells are tasks, so at a prompt the rule holds only inside phases, and only once an attempt has been aborted.
+- A greenlet within a body counts as such work, since its stack does not reach the body.
+
+**What can't be seen.** A C++ coroutine leaves no trace on the stack that a library could read. A retry that resumes an old one is, to the
+library, a retry that calls a function. The same holds in any language for a list of plain functions that an aborted attempt has filled,
+and the retry calls. Both break the rule that a body carries nothing from one attempt to the next. With a handle, both are safe.

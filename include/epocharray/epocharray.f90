@@ -66,6 +66,22 @@ module epocharray
       character(kind=c_char), intent(in) :: name(*)
       type(c_funptr), value :: body
     end function
+    ! `body` is a recursive bind(c) function of `begin`, `end` and `context`, all by value.
+    integer(c_int) function ea_for_each(phase, count, body, context) bind(c)
+      import
+      type(c_ptr), value :: phase, context
+      integer(c_int64_t), value :: count
+      type(c_funptr), value :: body
+    end function
+    integer(c_int) function ea_for_each_chunk(phase, array, records, body, context) bind(c)
+      import
+      type(c_ptr), value :: phase, array, context
+      integer(c_int64_t), value :: records
+      type(c_funptr), value :: body
+    end function
+    integer(c_int) function ea_thread_index() bind(c)
+      import
+    end function
     integer(c_int) function ea_share_items(phase, count) bind(c)
       import
       type(c_ptr), value :: phase

@@ -60,21 +60,31 @@ ea_status ea_parameter(ea_job* job, const char* name, const char* value);
 
 /* ---- Phases, or explicit syncs */
 
-/* As soon as a call inside a body fails, the body must return that call's status. It need not
- * wait for its threads: their calls with `phase` then return EA_EPOCH_ABORTED.
+/* As soon as a call inside a body fails, the body must release its read checkouts, and return that
+ * call's status. It need not wait for its threads: their changes then return EA_EPOCH_ABORTED.
  *
- * All write checkouts are then cancelled, but their memory stays valid until they are ended. The
- * read checkouts that the body's thread opened end at once, as do those of threads that have
- * exited. Any other thread keeps its reads, and must end them: the retry's sync waits for that. */
+ * All write checkouts are then cancelled, but their memory stays valid until they are ended. A read
+ * checkout lasts until it is released, and takes up its block of the cache for that long. Later
+ * syncs don't wait for it. */
 typedef ea_status (*ea_phase_body)(ea_phase* phase, void* context);
 ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* context);
 
-/* Collective. These begin a parallel loop, over the items 0 to count - 1, or over an array in
- * chunks of `records` records. If `records` is 0, the library chooses large chunks. */
+/* Collective. These run a parallel loop on all of this worker's threads: over the items 0 to
+ * count - 1, or over an array in chunks of `records` records. If `records` is 0, the library
+ * chooses large chunks. `body` gets one item or chunk at a time, and needs no handles. If it
+ * returns another status than EA_OK, the loop ends with that status, and the phase fails. */
+typedef ea_status (*ea_item_body)(uint64_t begin, uint64_t end, void* context);
+ea_status ea_for_each(ea_phase* phase, uint64_t count, ea_item_body body, void* context);
+ea_status ea_for_each_chunk(ea_phase* phase, const ea_array* array, uint64_t records,
+                            ea_item_body body, void* context);
+/* Inside such a body: which of the ea_threads threads is running it, counted from 0. */
+int ea_thread_index(void);
+
+/* Collective. These begin the same two loops, for a body that asks for its items with ea_next. */
 ea_status ea_share_items(ea_phase* phase, uint64_t count);
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records);
-/* Gives this worker's next item or chunk, or an empty range if none is left. Any thread may call
- * it. One that the program has started writes the item through a handle from ea_on. */
+/* Says that the previous item is done, and gives this worker's next item or chunk, or an empty
+ * range if none is left. On any thread but the body's it fails, and so does the phase. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
 /* A body that stops asking before the loop's end must say so, or its phase fails. */
 ea_status ea_skip_remaining_items(ea_phase* phase);

@@ -17,6 +17,7 @@
 #pragma once
 
 #include <charconv>
+#include <exception>
 #include <functional>
 #include <map>
 #include <optional>
@@ -61,19 +62,41 @@ struct Items {
   static constexpr std::uint64_t kMostForSaves = 1 << 20;
 };
 
-/// This worker's part of a parallel loop, for a caller that asks for each item instead of passing a
-/// callback. Thread-safe. Valid until the phase begins its next loop, or ends.
+/// This worker's part of a parallel loop, for a body that asks for each item instead of passing a
+/// callback. It feeds one loop, on the body's own thread; for several threads use Phase::for_each.
+/// Valid until the phase begins its next loop, or ends.
+///
+///     const Share share = phase.share(Items{100});
+///     while (const auto item = share.next()) work_on(*item);
 class Share {
  public:
-  /// Returns the next item to run, or nothing once there is no more to do. Keep asking until then:
-  /// a phase that leaves items unrun fails with UsageError. So does this call if the phase has
-  /// begun another loop since this one: loops don't nest.
+  /// An item, or nothing. It tells its share if an exception destroys it.
+  class Item : public std::optional<std::uint64_t> {
+   public:
+    Item(const Item&) = default;
+    Item& operator=(const Item&) = default;
+    ~Item() {
+      if (has_value() && std::uncaught_exceptions() > exceptions_) *was_unwound_ = true;
+    }
+
+   private:
+    friend class Share;
+    Item(std::optional<std::uint64_t> item, std::shared_ptr<std::atomic<bool>> was_unwound)
+        : optional(item), was_unwound_(std::move(was_unwound)) {}
+
+    std::shared_ptr<std::atomic<bool>> was_unwound_;
+    int exceptions_ = std::uncaught_exceptions();
+  };
+
+  /// Says that the previous item is done, and returns the next, or nothing once there is no more
+  /// to do. Keep asking until then: a phase that leaves items undone fails with UsageError.
   ///
-  /// A thread that the program has started may call it too. Like any such thread, it then writes
-  /// and contributes through handles: see Accumulating::on.
-  std::optional<std::uint64_t> next() const;
+  /// This call throws UsageError on any thread but the body's, and after an exception has unwound
+  /// an Item. The phase then fails too. To go on after an exception, catch it inside the loop.
+  /// It also throws if the phase has begun another loop since this one: loops don't nest.
+  Item next() const;
   /// Gives up the items that are waiting for this worker, as a search may once it has its answer.
-  /// Call it when no thread asks for items any more. The other workers go on with theirs.
+  /// The other workers go on with theirs.
   void skip_remaining_items() const;
 
  private:
@@ -86,6 +109,7 @@ class Share {
   detail::AttemptId attempt_;
   std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
+  std::shared_ptr<std::atomic<bool>> was_unwound_ = std::make_shared<std::atomic<bool>>();
 };
 
 /// One attempt at a phase. Valid inside the phase's body only.
@@ -105,8 +129,8 @@ class Phase : public Accumulating {
   /// The same over an array's chunks. Each chunk is first assigned to the worker that owns it.
   void for_each(const Chunks& chunks, const std::function<void(Range range)>& body);
 
-  /// Collective. The same two loops, but the caller asks for the items, on threads of its own
-  /// choice. The items of the second loop are indices into `chunks`.
+  /// Collective. The same two loops, but the body asks for the items, on its own thread. The
+  /// items of the second loop are indices into `chunks`.
   Share share(const Items& items);
   Share share(const Chunks& chunks);
   /// Cuts the array into the largest chunks that still give every worker several. A chunk has at
@@ -189,10 +213,16 @@ struct Recipe {
   /// Fills those records, which start as zeros. It runs as an item of a loop. In a remake its
   /// reductions are dropped.
   std::function<void(Phase&, std::uint64_t part)> make;
-  /// Says that `make_all` computes no record from what it has saved in the arrays before. Without
-  /// this, a loss during `make_all` costs a remake of all parts afterwards.
-  bool has_one_pass = false;
 };
+
+class Job;
+
+namespace detail {
+/// For the tree codes, and no part of the API. As Job::derive, but `make_all` fills the arrays the
+/// first time, in phases of its own. After a loss those phases find the recipe's values in the
+/// arrays. So they must write each record once, with that value, and must not read it before.
+void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all);
+}  // namespace detail
 
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
 ///
@@ -317,11 +347,9 @@ class Job : public Accumulating {
   /// only gives the recipe again. Each step must do so before its first phase, since a worker may
   /// skip steps.
   void derive(const Chunks& chunks, std::vector<RawArray> sources, std::function<void(Range)> make);
-  /// The same for several arrays that are made together, or for uneven parts. If `make_all` is
-  /// given, it fills the arrays the first time, in phases of its own that may do other work too.
-  /// After a loss those may find the recipe's values in place of half-made ones, so the other work
-  /// must not depend on half-made values.
-  void derive(const Recipe& recipe, const std::function<void()>& make_all = nullptr);
+  /// The same for several arrays that are made together, or for uneven parts. A recipe has one
+  /// pass. Make any earlier passes in an ordinary array, and name that as a source.
+  void derive(const Recipe& recipe);
 
   // ---- Phases, or explicit syncs
 
@@ -472,6 +500,7 @@ class Job : public Accumulating {
   std::map<std::string, std::uint64_t> counters() const;
 
  private:
+  friend void detail::derive_in_phases(Job&, const Recipe&, const std::function<void()>&);
   explicit Job(std::unique_ptr<detail::Client> client);
   std::unique_ptr<detail::Client> owned_;
   int exceptions_at_join_;

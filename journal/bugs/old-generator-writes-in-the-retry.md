@@ -1,17 +1,13 @@
-# A generator of an aborted attempt wrote in the retry
+# Work that could be suspended was refused only after a fault, or not at all
 
-**Found by** an independent check of the clients.
+**How it showed.** A retry that resumed an old Python generator failed a job that had passed all of its tests. A thread that
+an old thread had started could write for the retry through an event loop, and that write counted twice.
 
-**How it showed.** The retry resumed a generator that the aborted attempt had made, and its addition counted twice.
+**Cause.** The package guessed at each abort which work was old, and a thread that began later looked new.
 
-**Cause.** A generator has no context, so it counted as work of whoever resumed it.
+**Fix.** A generator, a coroutine or an event loop's callback always needs a handle, also before any fault
+([attempts.md](../attempts.md#work-that-can-be-suspended)).
 
-**Fix.** An abort lists the unfinished generators. If one of them makes a change within a later body, without a handle, the phase fails and says so.
+**Test.** `suspended_work_needs_a_handle` and `suspended_work_of_an_aborted_attempt` in tests/python/half_done.py.
 
-**Test.** `old_generators` in tests/python/half_done.py.
-
-**Cost.** One pass over Python's objects at an abort, and a look at the stack in later writes. A generator from before the phase needs a handle too, since nothing shows when it was made.
-
-**Tried first.** Raising `EpochAborted`, as for a task, gave the right count. But it also ends a generator from before the phase, and the next retry would then commit without its writes.
-
-**C++.** A library can't see a coroutine's frame, so nothing but handles can guard those.
+**Cost.** Such work needs `phase.on(x)`. A C++ coroutine can't be seen, and is a stated limit.

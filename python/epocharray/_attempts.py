@@ -1,148 +1,81 @@
 """Keeps the work that an aborted attempt has left on the body's thread out of the retry.
 
-That is asyncio's work, which _tasks.py marks, and generators. Those have no context, so an
-abort lists them.
+The library takes all that runs on that thread for work of the running attempt. But a generator, a
+coroutine or an event loop's callback may be left from an earlier one. So those change the store
+only through a handle, whether or not there has been an abort. See journal/attempts.md.
 """
-import gc
 import inspect
 import sys
 import threading
-import types
-import weakref
-from typing import Any, Optional
+from types import FrameType
+from typing import Callable, Optional, TypeVar
 
-from . import _native, _tasks
+from . import _native
 from .errors import UsageError
 
-_NEEDS_HANDLE = ("a change was made by {}, and may be an aborted attempt's work. Give it a handle, "
-                 "from `on` or `reductions`")
-_OLD_GENERATOR = _NEEDS_HANDLE.format("a generator that is older than an abort")
-# The generators that were unfinished at an abort, by the ids of their frames. Until the commit.
-_old_generators: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
-# The doubtful work that has changed something in the running attempt.
-_doubtful: set[_tasks.Work] = set()
-# Those of them that have changed something outside phases. One that syncs drives the program.
-_doubtful_frames: set[types.FrameType] = set()
-_aborted_job: Optional[_native.Job] = None  # The job of the latest abort.
+Value = TypeVar("Value")
+
+_SUSPENDS = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_NEEDS_HANDLE = (
+    "a generator, a coroutine or an event loop's callback made a change without naming its "
+    "attempt, so after a failure that could count twice. Let it write through `phase.on(array)`, "
+    "and contribute through `phase`. A program that calls sync itself gives it `job.on(array)` and "
+    "`job.reductions()`, which code outside all of these takes anew after each sync and recover")
 
 
-def _refuse(job: _native.Job) -> None:
-    if job.is_open():
-        job.refuse_old_work(
-            "this work was begun by an attempt that was aborted, so it can change nothing. "
-            "A task that serves later attempts needs their handles, from `on` and `reductions`")
+class _Body(threading.local):
+    """What this thread is running: a phase's body, an item of `for_each` or a recipe."""
+
+    is_running = False
+    event_loop: object = None  # The loop that has called it, and is blocked meanwhile.
 
 
-def _note_abort(job: _native.Job, body: Optional[_tasks.Work]) -> None:
-    global _aborted_job
-    _aborted_job = job
-    _doubtful.clear()
-    _doubtful_frames.clear()
-    _tasks.mark_pending_work(body)
-    for each in gc.get_objects():  # Those that are running drive the program.
-        if ((type(each) is types.GeneratorType and not each.gi_running)
-                or (type(each) is types.AsyncGeneratorType and not each.ag_running)):
-            if frame := _frame_of(each):
-                _old_generators[id(frame)] = each
+_body = _Body()
+_job: _native.Job
+_first_generation_at_prompt: Optional[int] = None
 
 
-def _frame_of(generator: object) -> Optional[types.FrameType]:
-    return getattr(generator, "gi_frame", None) or getattr(generator, "ag_frame", None)
+def watch(job: _native.Job, is_at_prompt: bool) -> None:
+    """Call it with each job that the process joins."""
+    global _job, _first_generation_at_prompt
+    _job, _first_generation_at_prompt = job, job.generation() if is_at_prompt else None
 
 
-def note_commit() -> None:
-    """An attempt leaves nothing but arrays and reductions to later ones, so no generator."""
-    _old_generators.clear()
-    _doubtful_frames.clear()
+def running_event_loop() -> object:
+    """This thread's, or None. A program without one need not wait for the import of asyncio."""
+    ask = getattr(sys.modules.get("asyncio"), "_get_running_loop", None)
+    return ask and ask()
 
 
-def note_doubtful_changes(job: _native.Job) -> None:
-    """Call it at an attempt's end. Work that has led by then was no aborted attempt's."""
-    if not all(work.leads for work in _doubtful):
-        job.note_half_done(_NEEDS_HANDLE.format("what a thread handed to asyncio"))
-    _doubtful.clear()
+def run_body(body: Callable[[Value], object], argument: Value) -> object:
+    """Calls a function that works for the running attempt, whatever its callers are."""
+    before = _body.is_running, _body.event_loop
+    _body.is_running, _body.event_loop = True, running_event_loop()
+    try:
+        return body(argument)
+    finally:
+        _body.is_running, _body.event_loop = before
 
 
-class Attempt:
-    """What a handle names."""
-
-    def __init__(self, job: _native.Job) -> None:
-        self._job, self._is_aborted = job, False
-        self.body: Optional[_tasks.Work] = None
-
-    def check(self) -> None:
-        if self._is_aborted:
-            _refuse(self._job)
-
-    def abort(self) -> None:
-        if self._is_aborted:
-            return
-        self._is_aborted = True
-        _note_abort(self._job, self.body)
-
-
-class OwnLoop:
-    """The attempts of a program that calls `sync` and `recover` itself."""
-
-    def __init__(self, job: _native.Job) -> None:
-        self._job, self._generation = job, job.generation()
-
-    def before_sync(self) -> None:
-        if _tasks.lead():  # The epoch lacks a change of its driver's.
-            _refuse(self._job)
-        note_doubtful_changes(self._job)
-        if _doubtful_frames.difference(_running_old_generators()[0]):
-            self._job.note_half_done(_OLD_GENERATOR)
-
-    def after_sync(self) -> None:
-        note_commit()
-        self._generation = self._job.generation()
-
-    def after_recover(self) -> None:
-        _tasks.lead()
-        if self._job.generation() != self._generation:  # Else another task has seen to the abort.
-            self._generation = self._job.generation()
-            _note_abort(self._job, None)
-        _doubtful_frames.clear()
-        _tasks.note_new_attempt()
-
-
-def _running_old_generators() -> tuple[list[types.FrameType], bool]:
-    """And whether a body is running. Only those within it: one may also run phases of its own."""
-    frame: Optional[types.FrameType] = sys._getframe()
-    found = []
-    while frame is not None:
-        if frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR):
-            if _frame_of(_old_generators.get(id(frame))) is frame:
-                found.append(frame)
-        elif (frame.f_code.co_name in ("run_body", "run_item")
-              and frame.f_globals.get("__package__") == __package__):
-            return found, True
+def _can_be_suspended() -> bool:
+    """Whether the caller is such work, or was called by some, within the running body if any."""
+    frame: Optional[FrameType] = sys._getframe()
+    while frame is not None and frame.f_code is not run_body.__code__:
+        if frame.f_code.co_flags & _SUSPENDS or frame.f_globals.get("__name__") == "asyncio.events":
+            return True
         frame = frame.f_back
-    return found, False
+    # A greenlet has a stack of its own, and an event loop that is written in C has no frame.
+    return (frame is None and _body.is_running) or running_event_loop() is not _body.event_loop
 
 
-def caller() -> object:
-    """The running task, or else the thread."""
-    return _tasks.current_task() or threading.current_thread()
+def _is_excused() -> bool:
+    """A notebook's cells are tasks. Its phases are held to the rule once one has been aborted."""
+    first = _first_generation_at_prompt
+    return first is not None and (not _body.is_running or _job.generation() == first)
 
 
-def check(named: Optional[Attempt]) -> None:
-    """Call it before a change, with the attempt that its handle names. Raises EpochAborted."""
-    if named is not None:
-        return named.check()
-    if _aborted_job is None or not _aborted_job.is_open():
-        return None
-    if _old_generators:
-        frames, is_in_body = _running_old_generators()
-        if frames and is_in_body:
-            _aborted_job.note_half_done(_OLD_GENERATOR)
-            raise UsageError(_OLD_GENERATOR)
-        _doubtful_frames.update(frames[-1:])
-    work = _tasks.current_work()
-    if work is not None and work.is_old():
-        work.was_refused = True
-        _refuse(_aborted_job)
-    if work is not None and work.is_doubtful:
-        _doubtful.add(work)
-    return None
+def check_unnamed_change(edits_catalogue: bool = False) -> None:
+    """Call it before a change without a handle. If it raises, the attempt can't commit."""
+    if _can_be_suspended() and _job.joins_attempt(edits_catalogue) and not _is_excused():
+        _job.note_half_done(_NEEDS_HANDLE)
+        raise UsageError(_NEEDS_HANDLE)

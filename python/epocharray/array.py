@@ -20,7 +20,8 @@ from .errors import UsageError, _describe
 class Array(Readable):
     """A named array in the store, from Job.array or Job.open.
 
-    Any thread may read it. A thread that the program has started writes through `phase.on(array)`.
+    Any thread may read it. A thread that the program has started writes through `phase.on(array)`,
+    and so does a generator, a coroutine or an event loop's callback.
 
     Indexing copies, and works as in h5py. Workers claim whole rows, so two of them can't write the
     same row in one epoch, not even different columns or fields of it. Only in an array with
@@ -31,10 +32,13 @@ class Array(Readable):
 
     _native: _native.Array
 
-    def __init__(self, native: Records, row: Row,
-                 attempt: Optional[_attempts.Attempt] = None) -> None:
+    def __init__(self, native: Records, row: Row, is_handle: bool = False) -> None:
         super().__init__(native, row)
-        self._attempt = attempt
+        self._is_handle = is_handle
+
+    def _check_change(self, edits_catalogue: bool = False) -> None:
+        if not self._is_handle:  # The library checks a handle's attempt itself.
+            _attempts.check_unnamed_change(edits_catalogue)
 
     @property
     def is_derived(self) -> bool:
@@ -56,7 +60,7 @@ class Array(Readable):
         If this raises, it has written nothing. Failing that, as when a value far into a large
         assignment can't be converted, the phase or the next sync fails too, and is rolled back.
         """
-        _attempts.check(self._attempt)
+        self._check_change()
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             self._native.put([key], np.asarray(value, self.dtype).reshape(1))
             return _views.show_write(lambda: Place(self.name, key, key + 1))
@@ -152,7 +156,7 @@ class Array(Readable):
     def discard(self, start: Rows, stop: Optional[int] = None) -> None:
         """Writes zeros, and frees the rows' disk at the commit."""
         begin, end = self._records(start, stop)
-        _attempts.check(self._attempt)
+        self._check_change()
         per_row, band = self._records_per_row, self._band_rows * self._records_per_row
         first = min(end, begin + -begin % band)
         last = end if end == self._native.size else max(first, end - end % band)
@@ -180,12 +184,12 @@ class Array(Readable):
             raise ValueError(f"{self!r} can't take the shape {shape}")
         if self._band_rows > 1 and shape[0] != len(self):
             self._check_is_whole_chunks(min(shape[0], len(self)), "the rows that a resize keeps")
-        _attempts.check(self._attempt)
+        self._check_change(edits_catalogue=True)
         self._native.resize(operator.index(shape[0]) * self._records_per_row)
 
     def drop(self) -> None:
         """Collective. Removes the array from the store."""
-        _attempts.check(self._attempt)
+        self._check_change(edits_catalogue=True)
         self._native.drop()
 
     def _write(self, start: Rows, stop: Optional[int], intent: Intent) -> _views.Write:
@@ -193,7 +197,7 @@ class Array(Readable):
         shape = self._shape_of(end - begin)
 
         def take() -> _native.OpenWrite:
-            _attempts.check(self._attempt)
+            self._check_change()
             return self._native.write(begin, end, intent, self.dtype, shape)
         return _views.Write(self._place_of_records(begin, end), take)
 

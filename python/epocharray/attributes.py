@@ -1,8 +1,8 @@
 """Small named values that are saved with the store."""
 import json
-from typing import Any, Iterator, Mapping, MutableMapping, Optional, Union
+from typing import Any, Callable, Iterator, Mapping, MutableMapping, Union
 
-from . import _attempts, _native, _units
+from . import _native, _units
 
 
 class SavedAttributes(Mapping[str, Any]):
@@ -34,9 +34,9 @@ class Attributes(SavedAttributes, MutableMapping[str, Any]):
     """
 
     def __init__(self, native: _native.Job, receiver: _native.Reductions,
-                 attempt: Optional[_attempts.Attempt]) -> None:
+                 check_change: Callable[[], None]) -> None:
         super().__init__(native)
-        self._receiver, self._attempt = receiver, attempt
+        self._receiver, self._check_change = receiver, check_change
 
     def __setitem__(self, name: str, value: Any) -> None:
         self._set(name, json.dumps(value, sort_keys=True, default=_from_numpy))
@@ -49,7 +49,7 @@ class Attributes(SavedAttributes, MutableMapping[str, Any]):
             del self[name]
 
     def _set(self, name: str, text: str) -> None:
-        _attempts.check(self._attempt)
+        self._check_change()
         self._receiver.set_attribute(name, text)
 
 

@@ -17,7 +17,7 @@ from typing import (Any, Callable, ContextManager, Iterator, Literal, Optional, 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _attempts, _code, _deadlock, _native, _tasks, _unasked, _units
+from . import _attempts, _code, _deadlock, _native, _units
 from ._described import stored_meta
 from ._records import Chunks, Row, row_of
 from .array import Array
@@ -68,6 +68,11 @@ def _has_launcher() -> bool:
 def _is_at_prompt() -> bool:
     """IPython and Jupyter set ps1 too."""
     return (hasattr(sys, "ps1") or bool(sys.flags.interactive)) and not _has_launcher()
+
+
+def _is_in_task_or_thread() -> bool:
+    return (threading.current_thread() is not threading.main_thread()
+            or _attempts.running_event_loop() is not None)
 
 
 def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
@@ -168,7 +173,7 @@ def _call_in_phase(name: str, function: Callable[[Value], object], argument: Val
     """An exit rolls the phase back, so the process must not claim success. A forked child may."""
     process = os.getpid()
     try:
-        return function(argument)
+        return _attempts.run_body(function, argument)
     except SystemExit as end:
         is_success = end.code is None or (isinstance(end.code, int) and end.code % 256 == 0)
         if not is_success or os.getpid() != process:
@@ -201,28 +206,27 @@ class Job(Reductions):
     def __init__(self, native: _native.Job) -> None:
         super().__init__(native)
         self._collected_generation = self.generation
-        self._errors_of_tasks: dict[str, _unasked.Failure] = {}
-        # A notebook's cells are tasks, and no work of an attempt.
-        self._own_loop = None if _is_at_prompt() else _attempts.OwnLoop(native)
+        self._errors_of_tasks: dict[str, Optional[str]] = {}
+        _attempts.watch(native, _is_at_prompt())
 
     @contextlib.contextmanager
     def _leading(self, kind: Literal["phase", "call"] = "phase") -> Iterator[None]:
         """Around a phase or sync, or a science call. Keeps the error of the latest, if a thread or
-        task has got it. A science call does not make up for a phase."""
-        self._errors_of_tasks.pop("call", None)
-        self._errors_of_tasks.pop(kind, None)
+        task has got it: nobody may ever ask those. A science call does not make up for a phase."""
+        cause = None
         try:
             yield
         except BaseException as error:
-            if _attempts.caller() is not threading.main_thread() and not _is_at_prompt():
-                self._errors_of_tasks[kind] = _unasked.Failure(error)
+            cause = _describe(error) if _is_in_task_or_thread() and not _is_at_prompt() else None
             raise
+        finally:
+            self._errors_of_tasks.update({"call": None, kind: cause})
 
     def _leave_unless_task_failed(self) -> None:
-        for failure in list(self._errors_of_tasks.values()) if self._job.is_open() else ():
-            if failure.is_kept_by_task():
-                return self.fail(
-                    f"{_describe(failure.error)}, in a task whose result nobody has taken")
+        cause = self._errors_of_tasks.get("phase") or self._errors_of_tasks.get("call")
+        if cause and self._job.is_open():
+            return self.fail(f"{cause}, in a task or thread whose result perhaps nobody has taken. "
+                             "A program that has dealt with that error must end with `job.leave()`")
         return self.leave()
 
     def _collect_after_abort(self) -> None:
@@ -314,29 +318,16 @@ class Job(Reductions):
         So `body` must pass its findings on only through arrays and reductions. If it raises on one
         worker, the epoch is rolled back, and the others get JobFailed with its message.
         """
-        attempt: Optional[_attempts.Attempt] = None
-        _tasks.lead()
-
         def run_body(native: _native.Phase) -> None:
-            nonlocal attempt
-            if attempt:
-                attempt.abort()  # It may have been aborted in its sync.
-            attempt = _attempts.Attempt(self._job)
+            phase = Phase(self._job, native)
             try:
-                phase = Phase(self._job, native, attempt)
-                with _tasks.in_body() as attempt.body:
-                    check_has_run(_call_in_phase(name, body, phase))
-                phase._note_unfinished_loops()
-                _attempts.note_doubtful_changes(self._job)
-            except BaseException:
-                attempt.abort()  # The others may do the retry without this worker.
-                raise
+                check_has_run(_call_in_phase(name, body, phase))
+            finally:
+                phase._forget_loop()
             self._collect_after_abort()
 
         with self._leading():
-            results = Results(self._job.phase(name, run_body))
-        _attempts.note_commit()
-        return results
+            return Results(self._job.phase(name, run_body))
 
     def loop(self, name: str, state: State, goes_on: Callable[[State], object],
              step: Callable[[State], State]) -> State:
@@ -366,21 +357,14 @@ class Job(Reductions):
     def sync(self) -> Results:
         """Collective. Ends the epoch. On return its writes are on the disks of two machines."""
         with self._leading():
-            if self._own_loop:
-                self._own_loop.before_sync()
             self._collect_after_abort()
-            results = Results(self._job.sync())
-        if self._own_loop:
-            self._own_loop.after_sync()
-        return results
+            return Results(self._job.sync())
 
     def recover(self) -> None:
         """After EpochAborted, Fenced or a sync that was refused: waits until the job runs again,
         at its last commit. The reductions given since then are forgotten."""
         with self._leading():
             self._job.recover()
-        if self._own_loop:
-            self._own_loop.after_recover()
 
     def leave(self) -> None:
         """Collective. Serves the others until all have left. Raises UsageError instead if this

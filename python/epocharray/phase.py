@@ -8,8 +8,8 @@ from typing import Any, Callable, Iterator, Mapping, Optional, Union, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _attempts, _masks, _native, _tasks, _units
-from ._shares import SharedItems
+from . import _attempts, _masks, _native, _units
+from ._shares import Item, OneLoop
 from .accumulator import Accumulator
 from .array import Array
 from .attributes import Attributes
@@ -52,32 +52,33 @@ class Reductions:
     A masked value contributes nothing, and an array that is masked in part is refused.
     """
 
-    def __init__(self, native: _native.Job, attempt: Optional[_attempts.Attempt] = None) -> None:
-        self._job, self._attempt = native, attempt
-        self._receiver = native.reductions(attempt is not None)
-        self.attrs = Attributes(native, self._receiver, attempt)
-
-    def _attempt_for_handle(self) -> _attempts.Attempt:
-        """Old work must not get a new handle. The library itself checks the handle's later uses."""
-        _attempts.check(self._attempt)
-        return _attempts.Attempt(self._job)
+    def __init__(self, native: _native.Job, is_handle: bool = False) -> None:
+        self._job, self._receiver = native, native.reductions(is_handle)
+        # Old work must neither change anything nor get a new handle.
+        self._check_change: Callable[[], None] = _attempts.check_unnamed_change
+        if is_handle:
+            self._check_change = self._receiver.check_attempt_is_running
+        self.attrs = Attributes(native, self._receiver, self._check_change)
 
     def on(self, array: Array) -> Array:
         """A handle of the array that names the running attempt. Threads that the program starts
-        itself, such as a pool's or Dask's, write through it. Reads need none.
+        itself, such as a pool's or Dask's, write through it. So do generators, coroutines and an
+        event loop's callbacks. Reads need none.
 
         A write through it raises EpochAborted once the attempt is aborted, so that old work can't
         count in the retry. A write without it raises UsageError, and so does the phase or the next
         sync. Call it in the body, in an item of `for_each`, or on the thread that calls `sync`.
+        Generators, coroutines and callbacks may call `phase.on`, but not `job.on`.
         """
-        attempt = self._attempt_for_handle()
-        handle = Array(self._job.on(array._native), array._row, attempt)
+        self._check_change()
+        handle = Array(self._job.on(array._native), array._row, is_handle=True)
         handle._meta = array._meta
         return handle
 
     def reductions(self) -> "Reductions":
         """As `on`, for reductions and `attrs`. A Phase is such a handle already."""
-        return Reductions(self._job, self._attempt_for_handle())
+        self._check_change()
+        return Reductions(self._job, is_handle=True)
 
     def sum(self, name: str, value: ArrayLike) -> None:
         self._reduce(name, _native.Reduce.sum, value)
@@ -91,7 +92,7 @@ class Reductions:
     def gather(self, name: str, key: int, value: object) -> None:
         """Collects whatever can be pickled, in the order of the keys."""
         pickled = pickle.dumps(value)
-        _attempts.check(self._attempt)
+        self._check_change()
         self._receiver.gather(name, key, pickled)
 
     def accumulate(self, array: Array, operator: str = "sum") -> Accumulator:
@@ -102,13 +103,13 @@ class Reductions:
         """
         if operator not in ("sum", "min", "max"):
             raise ValueError(f"the operator must be 'sum', 'min' or 'max', not {operator!r}")
-        _attempts.check(self._attempt)
+        self._check_change()
         native = self._job.accumulate(array._native, getattr(_native.Reduce, operator),
                                       array.dtype.str)
         return Accumulator(native, array, operator)
 
     def _reduce(self, name: str, how: _native.Reduce, value: ArrayLike) -> None:
-        _attempts.check(self._attempt)
+        self._check_change()
         _units.check_is_plain(value, f"the reduction '{name}'")
         value = _masks.with_masks(value)
         mask = np.ma.getmask(value)  # type: ignore
@@ -139,12 +140,11 @@ def check_has_run(returned: object) -> None:
 class Phase(Reductions):
     """One attempt at a phase. Valid inside its body only, where any thread may contribute."""
 
-    _attempt: _attempts.Attempt
-
-    def __init__(self, job: _native.Job, native: _native.Phase, attempt: _attempts.Attempt) -> None:
-        super().__init__(job, attempt)
-        self._shares: list[SharedItems] = []
+    def __init__(self, job: _native.Job, native: _native.Phase) -> None:
+        super().__init__(job, is_handle=True)
         self._native = native
+        self._share: Optional[_native.Share] = None  # The latest, and its loop.
+        self._loop: Optional[OneLoop[Any]] = None
 
     @overload
     def share(self, items: int) -> Iterator[int]: ...
@@ -157,36 +157,39 @@ class Phase(Reductions):
         Each item goes to exactly one worker. It is first assigned to the worker that has its data,
         but a worker that has run out steals from the others. The end of the loop is not a barrier.
         The next `share` or `for_each` ends this one, so nesting or zipping them is a UsageError.
-        A phase also fails if a `break` or an exception leaves items to nobody.
+
+        A share feeds one loop, on the body's thread, and an item is done when that loop asks for
+        the next. The phase fails if a `break` or an exception ends the loop, or if another loop or
+        thread asks. For several threads use `for_each`.
         """
+        return self._for_one_loop(self._shared(items, rows))
+
+    def _shared(self, items: Union[int, Array], rows: Optional[int] = None) -> Iterator[Any]:
         count, over, item_at = self._plan(items, rows)
-        latest = SharedItems(self._native.share(count, over), item_at)
-        self._shares = [*filter(SharedItems.has_unfinished_loop, self._shares), latest]
-        return latest
+        self._share = self._native.share(count, over)
+        return map(item_at, iter(self._share.next, None))
+
+    def _for_one_loop(self, items: Iterator[Item]) -> Iterator[Item]:
+        self._forget_loop()
+        self._loop = OneLoop(items, self._job, self._receiver)
+        return self._loop
+
+    def _forget_loop(self) -> None:
+        if self._loop is not None:
+            self._loop.forget()
 
     def skip_remaining_items(self) -> None:
         """Call it after a loop over a `share` that was left early on purpose, as by a search that
         has its answer. Nobody runs the items that were waiting for this worker."""
-        if self._shares:
-            self._shares[-1].share.skip_remaining_items()
-            self._shares[-1].forget_loops()
-
-    def _note_unfinished_loops(self) -> None:
-        if any(map(SharedItems.has_unfinished_loop, self._shares)):
-            self._job.note_half_done(
-                "a loop over a share was left before its end, so some items were not finished. "
-                "Catch exceptions inside the loop. To stop early on purpose, call "
-                "`skip_remaining_items` after the loop")
+        if self._share is not None:
+            self._share.skip_remaining_items()
 
     def for_each(self, items: Union[int, Array], body: Callable[[Any], object],
                  rows: Optional[int] = None) -> None:
         """Collective. As `share`, but calls `body` from all of this worker's threads."""
         count, over, item_at = self._plan(items, rows)
-
-        def run_item(index: int) -> None:
-            _tasks.note_new_attempt()
-            check_has_run(body(item_at(index)))
-        self._native.for_each(count, over, run_item)
+        self._native.for_each(
+            count, over, lambda index: check_has_run(_attempts.run_body(body, item_at(index))))
 
     def _plan(self, items: Union[int, Array], rows: Optional[int]
               ) -> tuple[int, Optional[_native.Array], Callable[[Any], Any]]:

@@ -136,7 +136,7 @@ class Tree:
         away, or with the nearest `k`. A batch has up to a million neighbours, or a single point.
 
         For a tree in a job, call it in a phase's body, and give that `phase`. Each worker then gets
-        its part of the batches, as from `phase.share`.
+        its part of the batches, as from `phase.share`, and they feed one loop.
         """
         query = self._query(radius, k)
         names = self._column_names(_names(columns))
@@ -145,9 +145,10 @@ class Tree:
         size = self._open.size()
         step = min(POINTS_PER_ITEM, NEIGHBOURS_PER_BATCH // (k or 1))
         starts = range(0, size, step)
-        items = range(len(starts)) if phase is None else phase.share(len(starts))
-        return (batch for item in items
-                for batch in self._batches(query, range(starts[item], size)[:step], names))
+        items = range(len(starts)) if phase is None else phase._shared(len(starts))
+        batches = (batch for item in items
+                   for batch in self._batches(query, range(starts[item], size)[:step], names))
+        return batches if phase is None else phase._for_one_loop(batches)
 
     def _query(self, radius: Any, k: Optional[int]) -> Any:
         from . import _science

@@ -179,7 +179,7 @@ void bind_arrays(py::module_& module) {
       .def("resize", [](Handle self,
                         std::uint64_t size) { self.call([&](Raw array) { array.resize(size); }); })
       .def("drop", [](Handle self) {
-        self.session->call([&](Job& job) { trees::drop_with_parts(job, self.existing().name()); });
+        self.session->call([&](Job& job) { trees::drop_with_parts(job, self.existing()); });
       });
   bind_chunks(module);
 }

@@ -23,6 +23,7 @@ using PhasePtr = std::shared_ptr<PhaseHandle>;
 struct ReductionsHandle {
   SessionPtr session;
   Reductions reductions;
+  detail::AttemptId attempt{};  // None unless it is a handle.
 
   /// Throws UsageError once the job is left.
   const Reductions& open() const {
@@ -112,6 +113,11 @@ void reduce(const ReductionsHandle& handle, const std::string& name, Reduce how,
 void bind_reductions(py::module_& module, py::class_<Session, SessionPtr>& job) {
   using Handle = const ReductionsHandle&;
   py::class_<ReductionsHandle>(module, "Reductions")
+      .def("check_attempt_is_running",
+           [](Handle self) {
+             self.open();
+             detail::own_client().runtime().attempts().check(self.attempt);
+           })
       .def("reduce_integers", reduce<std::int64_t>)
       .def("reduce_reals", reduce<double>)
       .def("gather",
@@ -123,8 +129,18 @@ void bind_reductions(py::module_& module, py::class_<Session, SessionPtr>& job) 
       });
   job.def("reductions", [](const SessionPtr& self, bool names_attempt) {
     const std::shared_ptr<Job> open = self->job();
-    return ReductionsHandle{self, names_attempt ? open->reductions() : Reductions(*open)};
+    if (!names_attempt) return ReductionsHandle{self, Reductions(*open)};
+    return ReductionsHandle{self, open->reductions(),
+                            detail::own_client().attempt_for_handle("reductions")};
   });
+}
+
+/// Whether a change would now be part of an attempt, which an abort makes the program repeat. The
+/// library itself repeats an edit of the catalogue between phases or in the setup.
+bool joins_attempt(const Session& session, bool edits_catalogue) {
+  const std::shared_ptr<Job> open = session.job();
+  const detail::Rules& rules = detail::own_client().rules();
+  return !rules.is_between_phases() && !(edits_catalogue && rules.is_in_setup());
 }
 
 /// For a method that does not wait.
@@ -137,7 +153,8 @@ void bind_phase(py::module_& module) {
   py::class_<ShareHandle>(module, "Share")
       .def("next",
            [](const ShareHandle& self) {
-             return self.session->call([&](Job&) { return self.share.next(); });
+             return self.session->call(
+                 [&](Job&) -> std::optional<std::uint64_t> { return self.share.next(); });
            })
       .def("skip_remaining_items", [](const ShareHandle& self) {
         self.session->call([&](Job&) { self.share.skip_remaining_items(); });
@@ -230,11 +247,7 @@ void bind_job(py::module_& module) {
            })
       .def("leave", &Session::leave)
       .def("leave_without_saving", &Session::leave_without_saving)
-      .def("refuse_old_work",
-           [](Session& self, const std::string& message) {
-             self.call(
-                 [&](Job&) { detail::own_client().runtime().attempts().refuse_old_work(message); });
-           })
+      .def("joins_attempt", joins_attempt)
       .def("note_half_done",
            [](Session& self, const std::string& cause) {
              self.call([&](Job&) {

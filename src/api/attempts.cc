@@ -122,14 +122,10 @@ void Attempts::check(AttemptId attempt) {
 
 void Attempts::check_not_aborted(AttemptId attempt) {
   if (attempt > last_aborted_) return;
-  refuse_old_work(
+  seems_aborted_ = true;
+  throw EpochAborted(
       "this work belongs to an attempt that was aborted, so it can change nothing more. Each "
       "attempt takes its own handles");
-}
-
-void Attempts::refuse_old_work(const std::string& message) {
-  seems_aborted_ = true;
-  throw EpochAborted(message);
 }
 
 std::unique_lock<std::mutex> Attempts::hold(AttemptId attempt) {

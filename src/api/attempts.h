@@ -74,9 +74,6 @@ class Attempts {
   /// Throws EpochAborted if the attempt was aborted, and UsageError if it has ended otherwise.
   void check(AttemptId attempt);
   void check_not_aborted(AttemptId attempt);
-  /// Throws EpochAborted as `check` does, for work that its caller knows to be an aborted
-  /// attempt's.
-  [[noreturn]] void refuse_old_work(const std::string& message);
   /// Checks the attempt, which then can't end until the result is destroyed.
   [[nodiscard]] std::unique_lock<std::mutex> hold(AttemptId attempt);
 

@@ -150,6 +150,16 @@ ea_status guarded(JobLife& job, auto action) noexcept {
               t_last_error.empty() ? "its body returned " + std::to_string(status) : t_last_error);
 }
 
+void run_item(ea_item_body body, Range range, void* context) {
+  t_last_error.clear();
+  const ea_status status = body(range.begin, range.end, context);
+  if (status != EA_OK) throw_status(status);
+}
+
+Chunks chunks_of(const Phase& phase, const ea_array* array, uint64_t records) {
+  return records == 0 ? phase.large_chunks(array->raw) : array->raw.chunks(records);
+}
+
 template <class Byte, class Void>
 std::span<Byte> bytes_at(Void* data, const ea_array* array, uint64_t begin, uint64_t end) {
   if (begin > end || end > array->raw.size()) array->raw.read({begin, end});  // It throws.
@@ -216,7 +226,7 @@ ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* 
       ea_phase* const handle = running_body().begin(phase);
       const absl::Cleanup end = [&] {
         running_body().end(status != EA_OK);
-        if (status != EA_OK) detail::cancel_checkouts_of_failed_body();
+        if (status != EA_OK) detail::abandon_checkouts_of_failed_body();
       };
       t_last_error.clear();
       status = body(handle, context);
@@ -224,6 +234,24 @@ ea_status ea_run_phase(ea_job* job, const char* name, ea_phase_body body, void* 
     });
   });
 }
+
+ea_status ea_for_each(ea_phase* phase, uint64_t count, ea_item_body body, void* context) {
+  return guarded([&] {
+    Phase attempt = running_body().get(phase)->phase;
+    attempt.for_each(count, [&](uint64_t item) { run_item(body, {item, item + 1}, context); });
+  });
+}
+
+ea_status ea_for_each_chunk(ea_phase* phase, const ea_array* array, uint64_t records,
+                            ea_item_body body, void* context) {
+  return guarded([&] {
+    Phase attempt = running_body().get(phase)->phase;
+    attempt.for_each(chunks_of(attempt, array, records),
+                     [&](Range range) { run_item(body, range, context); });
+  });
+}
+
+int ea_thread_index() { return Phase::thread_index(); }
 
 ea_status ea_share_items(ea_phase* phase, uint64_t count) {
   return guarded([&] {
@@ -235,8 +263,7 @@ ea_status ea_share_items(ea_phase* phase, uint64_t count) {
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records) {
   return guarded([&] {
     Phase attempt = running_body().get(phase)->phase;
-    const Chunks chunks =
-        records == 0 ? attempt.large_chunks(array->raw) : array->raw.chunks(records);
+    const Chunks chunks = chunks_of(attempt, array, records);
     running_body().set(phase, {attempt, attempt.share(chunks), chunks});
   });
 }
@@ -246,7 +273,7 @@ ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end) {
     const auto body = running_body().get(phase);
     if (!body->share) throw UsageError("ea_next was called before any loop had begun");
     Range range;
-    if (const std::optional<uint64_t> item = body->share->next()) {
+    if (const Share::Item item = body->share->next()) {
       range = body->chunks ? (*body->chunks)[*item] : Range{*item, *item + 1};
     }
     *begin = range.begin;

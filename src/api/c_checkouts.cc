@@ -6,30 +6,20 @@
 #include <memory>
 #include <mutex>
 
-namespace {
-
-constexpr uintptr_t kMostAlignment = 4096;
-
-/// It lives for as long as its thread does.
-const std::shared_ptr<char>& thread_token() {
-  thread_local const auto token = std::make_shared<char>();
-  return token;
-}
-
-}  // namespace
-
 struct ea_checkout {
   std::mutex mutex;  // For ending the two below, of which one is empty.
   epocharray::Checkout<const std::byte> read;
   epocharray::Checkout<std::byte> write;
   std::unique_ptr<std::byte[]> own_memory;
   std::byte* data = nullptr;
-  std::weak_ptr<char> thread = thread_token();
+  bool is_abandoned_read = false;  // Guarded by the list's mutex.
   std::list<ea_checkout>::iterator place;
 };
 
 namespace epocharray::detail {
 namespace {
+
+constexpr uintptr_t kMostAlignment = 4096;
 
 struct OpenCheckouts {
   std::mutex mutex;
@@ -90,15 +80,20 @@ void end_for_c(ea_checkout* checkout, bool is_written) {
   open.all.erase(checkout->place);
 }
 
-void cancel_checkouts_of_failed_body() {
+void abandon_checkouts_of_failed_body() {
   OpenCheckouts& open = open_checkouts();
   const std::lock_guard lock(open.mutex);
   for (ea_checkout& checkout : open.all) {
     const std::lock_guard ending(checkout.mutex);
     checkout.write.cancel();
-    const std::shared_ptr<char> thread = checkout.thread.lock();
-    if (!thread || thread == thread_token()) checkout.read.cancel();
+    checkout.is_abandoned_read = !checkout.read.empty();
   }
+}
+
+bool has_abandoned_reads() {
+  OpenCheckouts& open = open_checkouts();
+  const std::lock_guard lock(open.mutex);
+  return std::ranges::any_of(open.all, &ea_checkout::is_abandoned_read);
 }
 
 }  // namespace epocharray::detail

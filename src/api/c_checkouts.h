@@ -16,8 +16,11 @@ void* data_of(const ea_checkout* checkout);
 /// Also frees it. It may be null.
 void end_for_c(ea_checkout* checkout, bool is_written);
 
-/// Call it on the body's thread. Cancels all writes, and the reads of this thread and of threads
-/// that have ended. Nothing is freed, since the program may still end them itself.
-void cancel_checkouts_of_failed_body();
+/// Cancels all open writes. The reads go on, since any thread may be using their memory. Nothing is
+/// freed, since the program may still end them itself.
+void abandon_checkouts_of_failed_body();
+/// Whether a read that was open when a body failed is still open. It may never be released, so
+/// syncs must not wait for it.
+bool has_abandoned_reads();
 
 }  // namespace epocharray::detail

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "api/c_checkouts.h"
 #include "api/for_each.h"
 #include "api/stopped_run.h"
 #include "launcher/link/launcher_link.h"
@@ -331,6 +332,7 @@ wire::Outcome Client::commit_phase(std::string_view name, wire::Outcome contribu
 }
 
 wire::Outcome Client::sync_worker(wire::Outcome contribution, Reads reads) {
+  if (has_abandoned_reads()) reads = Reads::go_on;
   const bool may_have_old_work =
       rank_info_.stamp.generation != first_generation_ && !rules_.is_interactive();
   const Duration patience = may_have_old_work ? kPatienceWithOldWork : Duration();

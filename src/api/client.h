@@ -196,8 +196,7 @@ class Client {
   std::string lost_extents();
   bool is_remake_due();
   wire::Outcome commit_remake();
-  bool must_settle(ArrayId recipe);
-  void run_recipes(const std::string& lost, wire::Step& step);
+  void run_recipes(const std::string& lost);
   wire::Outcome commit_between_phases(wire::Outcome mine);
   bool try_to_drop_derived();
 
@@ -231,7 +230,6 @@ class Client {
   KeptReads kept_reads_;
   Recipes recipes_;
   std::atomic<ArrayId> recipe_at_work_{};  // It is making its arrays for the first time.
-  std::set<ArrayId> between_passes_;  // The recipes whose `make_all` is running, and has passes.
   std::atomic<uint32_t> remake_edges_ = 0;
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};

@@ -4,8 +4,6 @@
 // workers see the same lost extents, and so all begin it before the first phase that is not saved.
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "api/client.h"
 #include "base/log.h"
 
@@ -124,11 +122,7 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
                              .recipe;
   if (!must_make) return;
   const ArrayId outer = recipe_at_work_.exchange(arrays.front());
-  if (!recipe.has_one_pass) between_passes_.insert(arrays.front());
-  const Finally end([&] {
-    recipe_at_work_ = outer;
-    between_passes_.erase(arrays.front());
-  });
+  const Finally end([&] { recipe_at_work_ = outer; });
   try {
     make_all(checked);
   } catch (...) {
@@ -172,15 +166,7 @@ std::string Client::lost_extents() {
 
 bool Client::is_remake_due() {
   recipes_.match(runtime_.enter([this](Worker&) { return replay_.catalogue(); }));
-  const auto settles = [this](const auto& entry) { return must_settle(entry.first); };
-  return (!recipes_.all().empty() && !lost_extents().empty()) ||
-         std::ranges::any_of(recipes_.all(), settles);
-}
-
-bool Client::must_settle(ArrayId recipe) {
-  return !between_passes_.contains(recipe) && runtime_.enter([&](Worker& worker) {
-    return worker.attempt() != nullptr && worker.metadata().derived().is_unsettled(recipe);
-  });
+  return !recipes_.all().empty() && !lost_extents().empty();
 }
 
 void Client::remake_if_due() {
@@ -197,8 +183,8 @@ wire::Outcome Client::commit_remake() {
   const bool must_release_first = runtime_.enter([](Worker& worker) {
     return worker.attempt() != nullptr && worker.layout().has_damaged_copies();
   });
+  if (!must_release_first) run_recipes(lost_extents());
   wire::Outcome mine;
-  if (!must_release_first) run_recipes(lost_extents(), *mine.mutable_step());
   mine.mutable_step()->set_is_remake(!must_release_first);
   return commit_between_phases(std::move(mine));
 }
@@ -212,7 +198,7 @@ wire::Outcome Client::commit_between_phases(wire::Outcome mine) {
   return outcome;
 }
 
-void Client::run_recipes(const std::string& lost, wire::Step& step) {
+void Client::run_recipes(const std::string& lost) {
   rules_.enter_phase();
   // This drops the recipes' reductions, which the first making has counted.
   const Finally end([this] { end_phase(); });
@@ -221,16 +207,9 @@ void Client::run_recipes(const std::string& lost, wire::Step& step) {
   std::set<uint32_t> finished;
   for (const auto& [id, entry] : recipes_.all()) {
     const Recipe& recipe = entry.recipe;
-    std::vector<uint64_t> parts = entry.parts_in(lost);
+    const std::vector<uint64_t> parts = entry.parts_in(lost);
     check_parts(recipe);
-    if (must_settle(id)) {
-      parts.resize(recipe.parts);
-      std::iota(parts.begin(), parts.end(), 0);
-      step.add_settles(raw(id));
-    } else if (id != recipe_at_work_) {
-      finished.insert(raw(id));
-    }
-    if (between_passes_.contains(id) && !parts.empty()) step.add_unsettles(raw(id));
+    if (id != recipe_at_work_) finished.insert(raw(id));
     if (rank_info_.rank == 0 && !parts.empty()) {
       write_log_line(LogLevel::info,
                      fmt::format("remaking {} of the {} parts of '{}'", parts.size(), recipe.parts,
@@ -266,13 +245,14 @@ bool Client::try_to_drop_derived() {
   return true;
 }
 
+void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all) {
+  job.client_->derive(recipe, [&](const Recipe&) { make_all(); });
+}
+
 }  // namespace detail
 
-void Job::derive(const Recipe& recipe, const std::function<void()>& make_all) {
-  Recipe given = recipe;
-  if (!make_all) given.has_one_pass = true;
-  client_->derive(given, [&](const Recipe& checked) {
-    if (make_all) return make_all();
+void Job::derive(const Recipe& recipe) {
+  client_->derive(recipe, [&](const Recipe& checked) {
     const auto describe = [&] {
       if (client_->rules().is_in_phase()) detail::check_parts(checked);
       return Items{checked.parts};

@@ -42,6 +42,10 @@ constexpr std::string_view kLeftEarly =
     "exceptions "
     "inside the loop. To stop early on purpose, call `skip_remaining_items` after the loop (in C "
     "and Fortran, ea_skip_remaining_items)";
+constexpr std::string_view kAskedByAnotherThread =
+    "a share was asked for an item by another thread than the body's, so nobody could tell whether "
+    "that item was done. To run items on several threads, use `for_each` (in C and Fortran, "
+    "ea_for_each)";
 
 /// For the leader and the threads of for_each, which work for the running attempt.
 void note_skipped_items(detail::Client& client, std::string_view cause = kEndedByException) {
@@ -67,14 +71,15 @@ auto losing_items_if_it_throws(detail::Client& client, detail::AttemptId id, con
 }
 
 /// Returns the first exception that an item throws. After that, no thread takes another item.
-std::exception_ptr run_items(detail::Client& client, const Share& share,
+std::exception_ptr run_items(detail::Client& client,
+                             const std::function<std::optional<uint64_t>()>& take,
                              const std::function<void(uint64_t)>& body) {
   std::atomic<bool> has_failed = false;
   std::exception_ptr error;
   const auto work = [&] {
     try {
       while (!has_failed) {
-        const std::optional<uint64_t> item = share.next();
+        const std::optional<uint64_t> item = take();
         if (!item) break;
         body(*item);
       }
@@ -153,9 +158,15 @@ std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t
   return taken->item;
 }
 
-std::optional<uint64_t> Share::next() const {
-  client_->runtime().attempts().check(attempt_);
-  return detail::take_item(*client_, attempt_, loop_, ahead_);
+Share::Item Share::next() const {
+  detail::Attempts& attempts = client_->runtime().attempts();
+  attempts.check(attempt_);
+  if (!attempts.is_leader() || *was_unwound_) {
+    const std::string cause(attempts.is_leader() ? kLeftEarly : kAskedByAnotherThread);
+    attempts.note_half_done(attempt_, cause);
+    throw UsageError(cause);
+  }
+  return {detail::take_item(*client_, attempt_, loop_, ahead_), was_unwound_};
 }
 
 void Share::skip_remaining_items() const {
@@ -190,7 +201,12 @@ Chunks Phase::large_chunks(const RawArray& array) const {
 }
 
 void Phase::for_each(const Items& items, const std::function<void(uint64_t)>& body) {
-  const std::exception_ptr error = run_items(*client_, share(items), body);
+  const Share mine = share(items);
+  const auto take = [&] {
+    client_->runtime().attempts().check(mine.attempt_);
+    return detail::take_item(*client_, mine.attempt_, mine.loop_, mine.ahead_);
+  };
+  const std::exception_ptr error = run_items(*client_, take, body);
   if (!error) return;
   note_skipped_items(*client_);
   std::rethrow_exception(error);

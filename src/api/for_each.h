@@ -15,7 +15,7 @@ uint64_t open_loop(Client& client, Assignment assignment);
 /// will run them, and so the attempt can't commit.
 void end_latest_loop(Client& client);
 
-/// As Share::next.
+/// Returns this worker's next item of that loop, if any. Thread-safe.
 std::optional<uint64_t> take_item(Client& client, AttemptId id, uint64_t loop,
                                   const std::function<void(uint64_t)>& ahead);
 

@@ -89,8 +89,6 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
   }
   if (changes.outcome().step().is_remake()) {
     derived = judge_remake(metadata, layout.lost(), derived.checksums(), finished_recipes);
-    *derived.mutable_unsettled() = changes.outcome().step().unsettles();
-    if (derived.lost().empty()) *derived.mutable_settled() = changes.outcome().step().settles();
   } else if (changes.outcome().step().drops_derived()) {
     RunWriter all;
     for_each_in(metadata.derived().checksums(),

@@ -50,12 +50,8 @@ def test_a_part_always_starts_as_zeros(make_store):
                                   *ALONE, "--save-interval", "10ms")
 
 
-@pytest.mark.parametrize("is_resumed", [False, True])
-def test_a_loss_between_two_passes_applies_neither_twice(make_store, is_resumed):
-    store, name = make_store(machines=4), "Driven.AnOwnerIsLostBetweenThePassesOfAMaking"
-    if is_resumed:
-        assert store.run(name, *ALONE, stop=1).wait() != 0
-    store.passes(name, *ALONE, *["--resume"] * is_resumed, stop=0)
+def test_a_first_pass_in_an_ordinary_array_keeps_its_values_through_a_loss(make_store):
+    make_store(machines=4).passes("Driven.AnOwnerIsLostBetweenThePassesOfAMaking", *ALONE)
 
 
 @pytest.mark.parametrize("way", range(4), ids=["one pass", "two passes", "full sort", "settled"])

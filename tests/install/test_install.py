@@ -137,6 +137,47 @@ def test_fortran_accumulates_and_gathers(folder, shell):
           "$(pkg-config --libs epocharray) && ./a.out", folder)
 
 
+def test_fortran_runs_items_on_all_threads(folder, shell):
+    (folder / "check.f90").write_text("""
+        module items
+          use epocharray
+          type(c_ptr) :: job, array
+        contains
+          recursive integer(c_int) function fill(begin, end, context) bind(c)
+            integer(c_int64_t), value :: begin, end
+            type(c_ptr), value :: context
+            integer(c_int64_t) :: row
+            if (ea_thread_index() >= ea_threads(job)) error stop
+            fill = ea_put(array, begin, end, [(row, row = begin, end - 1)])
+          end function
+          recursive integer(c_int) function add(begin, end, context) bind(c)
+            integer(c_int64_t), value :: begin, end
+            type(c_ptr), value :: context
+            integer(c_int64_t) :: found(1)
+            add = ea_get(array, begin, end, found)
+            if (add == ea_ok) add = ea_reduce_integers(job, ea_text("n"), ea_sum, found, 1_c_size_t)
+          end function
+          integer(c_int) function body(phase, context) bind(c)
+            type(c_ptr), value :: phase, context
+            body = ea_for_each_chunk(phase, array, 7_c_int64_t, c_funloc(fill), context)
+            if (body == ea_ok) body = ea_for_each(phase, 100_c_int64_t, c_funloc(add), context)
+          end function
+        end module
+        use items
+        integer(c_int64_t) :: total(1)
+        if (ea_join(job) /= ea_ok) error stop
+        if (ea_create(job, ea_text("a"), 100_c_int64_t, 8, ea_text(""), array) /= ea_ok) error stop
+        if (ea_run_phase(job, ea_text("add"), c_funloc(body), c_null_ptr) /= ea_ok) error stop
+        if (ea_integers(job, ea_text("n"), total, 1_c_size_t) /= ea_ok) error stop
+        if (total(1) /= 4950) error stop
+        call ea_close(array)
+        if (ea_leave(job) /= ea_ok) error stop
+        end
+        """)
+    shell("gfortran $(pkg-config --variable=fortran_module epocharray) check.f90 "
+          "$(pkg-config --libs epocharray) && ./a.out", folder)
+
+
 PARAMETER_PROGRAMS = {
     "c": ("cc $(pkg-config --cflags epocharray)", """
         #include <epocharray/epocharray.h>

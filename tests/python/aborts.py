@@ -50,7 +50,7 @@ def as_task(call):
 
 
 def tasks(first):
-    return [as_task(call) for call in calls_of(words, job, first)]
+    return [as_task(call) for call in calls_of(job.on(words), job.reductions(), first)]
 
 
 def phases(body):

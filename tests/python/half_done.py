@@ -1,13 +1,14 @@
 """The programs of test_half_done.py: half_done.py NAME."""
 import asyncio
 import contextlib
-import contextvars
+import functools
 import itertools
 import os
 import pathlib
 import sys
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 from numpy.testing import assert_array_equal
@@ -25,12 +26,6 @@ def wait_for_all(job):
     pathlib.Path(f"{name}.{job.rank}").touch()
     while not all(os.path.exists(f"{name}.{rank}") for rank in range(job.size)):
         time.sleep(0.002)
-
-
-def recover_in_step(job):
-    """If one worker aborts again at once, a late one's `recover` passes over both aborts."""
-    job.recover()
-    wait_for_all(job)
 
 
 def shares_that_are_left_early(job):
@@ -68,6 +63,144 @@ def exception_in_a_last_item(job):
 
     with raises(ea.Error, match="skip_remaining_items"):
         job.phase("count", body)
+
+
+def count(phase, items, ending=None):
+    """A loop that meets its `ending` in its first item."""
+    with contextlib.suppress(OSError, ea.UsageError):
+        for _ in items:
+            if ending == "raise":
+                raise OSError
+            if ending == "break":
+                break
+            phase.sum("n", 1)
+
+
+class Wrapper:
+    def __init__(self, items):
+        self.items = iter(items)
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.items)
+
+
+def passing_on(items):
+    yield from items
+
+
+WRAPPERS = (lambda items: items, iter, enumerate, Wrapper, passing_on,
+            lambda items: (item for item in iter(items)), functools.partial(map, id))
+
+
+def one_loop_over_a_share(job):
+    def by_next(phase):
+        items = phase.share(100)
+        while next(items, None) is not None:
+            phase.sum("n", 1)
+
+    async def in_a_task(phase):
+        for _ in phase.share(100):
+            await asyncio.sleep(0)
+            phase.sum("n", 1)
+
+    def with_a_pool(phase):
+        with ThreadPoolExecutor(2) as pool:
+            phase.sum("n", len(list(pool.map(id, phase.share(100)))))
+
+    bodies = [lambda phase, wrap=wrap: count(phase, wrap(phase.share(100))) for wrap in WRAPPERS]
+    for body in *bodies, by_next, with_a_pool, lambda phase: asyncio.run(in_a_task(phase)):
+        assert job.phase("count", body)["n"] == 100
+
+
+def second_loops_over_a_share(job):
+    def over_one_wrapper(wrap, ending, phase):
+        items = wrap(phase.share(100))
+        count(phase, items, ending), count(phase, items)
+
+    def each_with_its_wrapper(wrap, ending, phase):
+        items = phase.share(100)
+        for is_first in True, False:
+            with contextlib.suppress(OSError, ea.UsageError):
+                for _ in wrap(items):
+                    if is_first and ending == "raise":
+                        raise OSError
+                    if is_first and ending == "break":
+                        break
+
+    ways = (over_one_wrapper, each_with_its_wrapper)
+    for case in itertools.product(ways, WRAPPERS, ("raise", "break", None)):
+        if case[0] is over_one_wrapper and case[2] is None:
+            continue  # A generator that has ended asks the share for nothing.
+        with raises(ea.Error, match="a share feeds one loop"):
+            job.phase("count", functools.partial(*case))
+
+
+def batches_of_a_share(job):
+    def by_islice(items):
+        while list(itertools.islice(items, 4)):
+            pass
+
+    def nested(items):
+        return [[first, *itertools.islice(items, 3)] for first in items]
+
+    for way in (by_islice, nested, lambda items: by_islice(iter(items)),
+                lambda items: list(zip(items, items)), lambda items: list(zip(*[iter(items)] * 2))):
+        with raises(ea.Error, match="larger items"):
+            job.phase("count", lambda phase, way=way: way(phase.share(25)))
+
+
+def other_threads_take_from_a_share(job):
+    def in_a_pool(ending, phase):
+        items = phase.share(100)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(count, phase, items, ending), pool.submit(count, phase, items)
+
+    def in_one_thread(phase):
+        ThreadPoolExecutor(1).submit(count, phase, phase.share(100)).exception()
+
+    for body in in_one_thread, *(functools.partial(in_a_pool, each) for each in ("break", None)):
+        with raises(ea.Error, match="use `for_each`"):
+            job.phase("count", body)
+    assert job.phase("count", lambda p: p.for_each(100, lambda _: p.sum("n", 1)))["n"] == 100
+
+
+def a_share_of_an_aborted_attempt(job):
+    shares = []
+
+    def body(phase):
+        shares.append(phase.share(100))
+        if len(shares) == 1:
+            next(shares[0])
+            wait_for_all(job)
+            raise ea.EpochAborted("a machine was lost")
+        for ask in next, list:
+            with raises(ea.EpochAborted):
+                ask(shares[0])
+        count(phase, shares[-1])
+
+    assert job.phase("count", body)["n"] == 100
+
+
+def loops_over_neighbours(job):
+    ea.trees.NEIGHBOURS_PER_BATCH = 1000  # So one item has many batches.
+    tree = ea.Tree(job, np.random.default_rng(1).random((2000, 3)), quiet=True)
+
+    def body(endings, phase):
+        batches = tree.neighbours(radius=0.1, phase=phase)
+        for ending in endings:
+            with contextlib.suppress(OSError, ea.UsageError):
+                for batch in batches:
+                    if ending == "raise":
+                        raise OSError
+                    phase.sum("n", len(batch.rows))
+
+    assert job.phase("sound", functools.partial(body, [None]))["n"] == 2000
+    for endings, words in (["raise"], "left before its end"), (["raise", None], "feeds one loop"):
+        with raises(ea.Error, match=words):
+            job.phase("spoiled", functools.partial(body, endings))
 
 
 def refused_assignments(job):
@@ -163,147 +296,10 @@ def threads_that_write_long_columns(job):
     job.phase("fill", fill)
 
 
-def old_coroutines(job):
-    x, events, left = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
-
-    async def late(change):
-        await asyncio.sleep(0)
-        change()
-
-    async def leave_tasks(phase):
-        left.extend(asyncio.ensure_future(late(change)) for change in (
-            lambda: x.__setitem__(job.rank, 7), lambda: x.write(job.rank).__enter__(),
-            lambda: x.discard(job.rank), lambda: job.on(x), lambda: phase.on(x), job.reductions,
-            lambda: job.sum("n", 1), lambda: job.gather("all", 0, 0),
-            lambda: job.attrs.update(a=1)))
-
-    async def add_one():
-        await asyncio.wait(left)
-        x[job.rank] += 1
-
-    def body(phase):
-        if not left:
-            events.run_until_complete(leave_tasks(phase))
-            raise ea.EpochAborted("a machine was lost")
-        events.run_until_complete(add_one())
-
-    assert not job.phase("add", body)
-    assert all(isinstance(task.exception(), ea.EpochAborted) for task in left)
-    job.phase("check", lambda _: assert_array_equal(x[:], 1))
-
-
-def old_coroutines_before_recover(job):
-    x = job.array("x", job.size, "i8")
-
-    async def add_one():
-        x[job.rank] += 1
-
-    async def main():
-        old = asyncio.ensure_future(add_one())
-        job.attrs["rank"] = job.rank  # Workers that disagree roll the epoch back.
-        with raises(ea.Error):
-            job.sync()
-        job.recover()
-        with raises(ea.EpochAborted):
-            await old
-        await asyncio.ensure_future(add_one())
-        job.sync()
-
-    job.sync()
-    asyncio.run(main())
-    assert_array_equal(x[:], 1)
-
-
 def refuse_a_sync(job):
     job.attrs["rank"] = job.rank  # Workers that disagree roll the epoch back.
     with raises(ea.Error):
         job.sync()
-
-
-def coroutines_that_sync_or_recover(job):
-    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
-
-    def add_one():
-        x[job.rank] += 1
-
-    async def call(action):
-        action()
-
-    def in_a_task(action):
-        events.run_until_complete(call(action))
-
-    def outside(action):
-        action()
-
-    async def wait_and_add(go):
-        await go
-        add_one()
-
-    async def wait_and_let_another_add(go):
-        await go
-        await asyncio.ensure_future(call(add_one))
-
-    async def leave_tasks(go):
-        return [asyncio.ensure_future(task(go))
-                for task in (wait_and_add, wait_and_let_another_add)]
-
-    job.recover()
-    places = list(itertools.product((in_a_task, outside), repeat=3))
-    for sync_at, recover_at, ask_at in places:
-        sync_at(job.sync)
-        ask_at(job.recover)  # Nothing is wrong yet.
-        go = events.create_future()
-        left = events.run_until_complete(leave_tasks(go))
-        refuse_a_sync(job)
-        recover_at(job.recover)
-        go.set_result(None)
-        events.run_until_complete(asyncio.wait(left))
-        assert all(isinstance(task.exception(), ea.EpochAborted) for task in left)
-        in_a_task(add_one)
-        asyncio.run(call(add_one))
-        add_one()
-    job.sync()
-    assert_array_equal(x[:], 3 * len(places))
-
-
-def coroutines_that_drive_steps(job):
-    x = job.array("x", job.size, "i8")
-
-    async def step(fails):
-        x[job.rank] += 1
-        if fails:
-            refuse_a_sync(job)
-            return job.recover()
-        job.sync()
-
-    async def main():
-        for fails in False, True, False:
-            await asyncio.ensure_future(step(fails))
-
-    job.recover()
-    for fails in True, False, True, False:
-        asyncio.run(step(fails))
-    asyncio.run(main())
-    assert_array_equal(x[:], 4)
-
-
-def recover_in_a_child_task(job):
-    x = job.array("x", job.size, "i8")
-
-    async def call(action):
-        action()
-
-    def step():
-        x[job.rank] += 1
-        job.sync()
-
-    async def main():
-        for action in lambda: refuse_a_sync(job), job.recover, step:
-            await asyncio.gather(call(action))
-        step()
-
-    asyncio.run(main())
-    assert_array_equal(x[:], 2)
 
 
 def recover_on_a_thread_of_a_coroutine(job):
@@ -311,503 +307,166 @@ def recover_on_a_thread_of_a_coroutine(job):
 
     async def main():
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
-        refuse_a_sync(job)
         for action in job.recover, lambda: x.__setitem__(job.rank, 1), job.sync:
             await asyncio.to_thread(action)
 
+    refuse_a_sync(job)
     asyncio.run(main())
     assert_array_equal(x[:], 1)
 
 
-def tasks_in_a_context_that_is_kept(job, in_phases=True):
-    """As an asyncio.Runner keeps one, which Python has only since 3.11."""
-    x, events, left = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
-    kept = contextvars.copy_context()
+# Each of these makes work that can be suspended, and returns what resumes it.
 
-    async def add_one():
-        x[job.rank] += 1
+def in_a_generator(change):
+    return functools.partial(list, (change() for _ in "1"))
 
-    def start_task():
-        return kept.run(asyncio.Task, add_one(), loop=events)
 
-    def body(_):
-        if not left:
-            left.append(start_task())
+def in_a_context_manager(change):
+    @contextlib.contextmanager
+    def changing():
+        yield change()
+    return changing().__enter__
+
+
+def in_a_coroutine(change):
+    async def work():
+        change()
+    return functools.partial(asyncio.run, work())
+
+
+def in_an_asynchronous_generator(change):
+    async def work():
+        yield change()
+    return functools.partial(next, work().asend(None), None)
+
+
+def in_a_callback(change, schedule=lambda call_soon, work: call_soon(work)):
+    events, done = asyncio.new_event_loop(), Future()
+
+    def work():
+        try:
+            done.set_result(change())
+        except ea.Error as error:
+            done.set_exception(error)
+
+    def resume():
+        with contextlib.closing(events):
+            schedule(events.call_soon_threadsafe, work)
+            events.run_until_complete(asyncio.wrap_future(done, loop=events))
+    return resume
+
+
+def through_a_thread_that_a_thread_starts(change):
+    pool = ThreadPoolExecutor(1)
+    pool.submit(int)  # Its thread is as old as the work.
+    return in_a_callback(change, lambda call_soon, work: pool.submit(
+        lambda: threading.Thread(target=call_soon, args=[work]).start()))
+
+
+CARRIERS = (in_a_generator, in_a_context_manager, in_a_coroutine, in_an_asynchronous_generator,
+            in_a_callback, through_a_thread_that_a_thread_starts)
+
+
+def changes_through(x, sums, row):
+    return (lambda: x.__setitem__(row, 7), lambda: x.write(row).__enter__(), lambda: x.discard(row),
+            lambda: x.resize(9), x.drop, lambda: sums.on(x), sums.reductions,
+            lambda: sums.accumulate(x), lambda: sums.sum("n", 1), lambda: sums.gather("all", 0, 0),
+            lambda: sums.attrs.update(a=1))
+
+
+def suspended_work_needs_a_handle(job):
+    """There is no fault, and the program hides the refusal."""
+    x = job.array("x", job.size, "i8")
+
+    def body(carrier, index, phase):
+        with contextlib.suppress(ea.UsageError):
+            carrier(changes_through(x, job, job.rank)[index])()
+
+    every = range(len(changes_through(x, job, 0)))
+    for case in [*itertools.product(CARRIERS, [0]), *itertools.product(CARRIERS[:1], every)]:
+        with raises(ea.Error, match=r"phase\.on\(array\)"):
+            job.phase("bare", functools.partial(body, *case))
+    with raises(ea.Error, match="a generator"):
+        job.phase("item", lambda phase: phase.for_each(9, functools.partial(body, CARRIERS[0], 0)))
+    job.phase("look", lambda _: assert_array_equal(x[:], 0))
+
+
+def suspended_work_of_an_aborted_attempt(job):
+    x = job.array("x", job.size, "i8")
+
+    def add_one(to):
+        to[job.rank] += 1
+
+    def body(carrier, old, is_named, phase):
+        if not old:
+            changes = changes_through(*((phase.on(x), phase) if is_named else (x, job)), job.rank)
+            old += map(carrier, changes if is_named else changes[:1])
+            wait_for_all(job)
             raise ea.EpochAborted("a machine was lost")
-        events.run_until_complete(start_task())
+        for resume in old:
+            with raises(ea.EpochAborted if is_named else ea.Error):
+                resume()
+        carrier(lambda: add_one(phase.on(x)))()
 
-    if in_phases:
-        job.phase("add", body)
-        job.phase("check", lambda _: assert_array_equal(x[:], 1))
-    else:
-        left.append(start_task())
-        refuse_a_sync(job)
-        job.recover()
-        body(None)
-        job.sync()
-        assert_array_equal(x[:], 1)
-    assert isinstance(left[0].exception(), ea.EpochAborted)
+    for carrier in CARRIERS:
+        assert not job.phase("named", functools.partial(body, carrier, [], True))
+        with raises(ea.Error, match="a generator"):
+            job.phase("bare", functools.partial(body, carrier, [], False))
+    job.phase("look", lambda _: assert_array_equal(x[:], len(CARRIERS)))
+    assert not job.attrs
 
 
-def such_tasks_before_recover(job):
-    tasks_in_a_context_that_is_kept(job, in_phases=False)
-
-
-def old_callbacks_and_old_consumers(job):
-    x, refused = job.array("x", job.size, "i8"), []
-
-    def add_one(*_):
-        try:
-            x[job.rank] += 1
-        except ea.EpochAborted:
-            refused.append(1)
-
-    async def consume(item):
-        await item
-        add_one()
-
-    async def recover():
-        job.recover()
-
-    async def main():
-        events = asyncio.get_running_loop()
-        item = events.create_future()
-        consumer = asyncio.ensure_future(consume(item))
-        job.sync()
-        item.add_done_callback(add_one)
-        refuse_a_sync(job)
-        recovery = asyncio.ensure_future(recover())
-        events.call_soon(add_one)
-        await recovery
-        item.set_result(None)
-        await consumer
-        assert len(refused) == 3
-        events.call_soon(add_one)
-        await asyncio.sleep(0)
-        job.sync()
-
-    asyncio.run(main())
-    assert_array_equal(x[:], 1)
-
-
-def tasks_that_await_a_recovery(job):
-    """They were made by the aborted attempt, so each must recover before its change counts."""
+def suspended_work_between_syncs(job):
     x = job.array("x", job.size, "i8")
-
-    async def recover():
-        await asyncio.sleep(0)
-        refuse_a_sync(job)
-        recover_in_step(job)
-
-    async def add_after(waiting):
-        await waiting
-        with raises(ea.EpochAborted):
-            x[job.rank] += 100
-        job.recover()
-        x[job.rank] += 1
-        job.sync()
-
-    async def main():
-        task = asyncio.ensure_future(recover())
-        for wait in (lambda task: task, asyncio.gather, asyncio.shield,
-                     lambda task: asyncio.wait([task]), lambda task: asyncio.wait_for(task, 99)):
-            task = asyncio.ensure_future(add_after(wait(task)))
-        await task
-
-    asyncio.run(main())
-    assert_array_equal(x[:], 5)
-
-
-def drivers_that_wait_in_any_way(job):
-    x = job.array("x", job.size, "i8")
-
-    async def step(faults):
-        try:
-            x[job.rank] += 1
-            if faults.pop(0) if faults else False:
-                refuse_a_sync(job)
-                raise ea.EpochAborted("a machine was lost")
-            return [job.sync()]
-        except ea.EpochAborted:
-            return recover_in_step(job)
-
-    async def poll(task):
-        while not task.done():
-            await asyncio.sleep(0)
-        return task.result()
-
-    async def drive(wait, faults):
-        for _ in range(3):
-            while not await wait(asyncio.ensure_future(step(faults))):
-                pass
-
-    async def main(wait, faults):
-        await asyncio.gather(drive(wait, faults))
-        x[job.rank] += 1
-        job.sync()
-
-    job.sync()
-    for wait in poll, asyncio.shield, lambda task: next(iter(asyncio.as_completed([task]))):
-        for faults in [True], [False, True], [True, False, True, True]:
-            asyncio.run(main(wait, faults))
-    assert_array_equal(x[:], 9 * 4)
-
-
-def a_driver_whose_refusal_nobody_sees(job):
-    x = job.array("x", job.size, "i8")
-
-    async def call(action):
-        action()
-
-    async def drive():
-        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), recover_in_step(job))))
-        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
-        await asyncio.sleep(0)
-        with raises(ea.EpochAborted):
+    for carrier in CARRIERS:  # The first has the program's first write.
+        with raises(ea.UsageError, match=r"job\.on\(array\)"):
+            carrier(lambda: x.__setitem__(job.rank, 7))()
+        wait_for_all(job)  # The first to sync rolls the epoch back for all.
+        with raises(ea.UsageError, match="a generator"):
             job.sync()
         job.recover()
-        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
-        await asyncio.sleep(0)
-        job.sync()
+        old = list(map(carrier, changes_through(job.on(x), job.reductions(), job.rank)))
+        wait_for_all(job)
+        refuse_a_sync(job)
+        job.recover()
+        for resume in old:
+            with raises(ea.EpochAborted):
+                resume()
+        carrier(functools.partial(job.on(x).__setitem__, job.rank, x[job.rank] + 1))()
+        assert not job.sync()
+    assert_array_equal(x[:], len(CARRIERS))
 
-    async def main():
-        await asyncio.gather(drive())
 
-    asyncio.run(main())
-    assert_array_equal(x[:], 1)
-
-
-def later_callbacks_of_an_old_task(job):
+def a_generator_that_makes_the_steps(job):
     x = job.array("x", job.size, "i8")
 
-    async def call(action):
-        return action()
+    def steps():
+        while True:
+            mine = yield
+            mine[job.rank] += 1
 
-    async def work(go):
-        await go
-        asyncio.get_running_loop().call_soon(x.__setitem__, job.rank, 1)
-
-    async def main():
-        await asyncio.ensure_future(call(job.sync))
-        go = asyncio.get_running_loop().create_future()
-        old = asyncio.ensure_future(work(go))
-        await asyncio.ensure_future(call(lambda: (refuse_a_sync(job), job.recover())))
-        go.set_result(None)
-        await old
-        await asyncio.ensure_future(call(job.sync))
-
-    asyncio.run(main())
-    assert_array_equal(x[:], 0)
-
-
-def callbacks_of_a_retry_under_a_runner(job, in_phases=True):
-    x, attempts = job.array("x", job.size, "i8"), []
-
-    def add_one():
-        x[job.rank] += 1
-
-    async def add(then):
-        asyncio.get_running_loop().call_soon(add_one)
-        await asyncio.sleep(0)
-        then()
-
-    def fail_once():
-        attempts.append(1)
-        if len(attempts) == 1:
-            raise ea.EpochAborted("a machine was lost")
-
-    if not hasattr(asyncio, "Runner"):  # It came with Python 3.11.
-        return
-    run = asyncio.Runner().run
-    if in_phases:
-        job.phase("add", lambda _: run(add(fail_once)))
-        job.phase("check", lambda _: assert_array_equal(x[:], 1))
-        return
-    run(add(job.sync))
-    run(add(lambda: refuse_a_sync(job)))
+    next(step := steps())
     job.recover()
-    run(add(job.sync))
+    for fails in False, True, False:
+        step.send(job.on(x))
+        refuse_a_sync(job) if fails else job.sync()
+        job.recover()
     assert_array_equal(x[:], 2)
 
 
-def such_callbacks_after_recover(job):
-    callbacks_of_a_retry_under_a_runner(job, in_phases=False)
-
-
-def phases_in_a_coroutine(job):
-    """Only what the aborted body has made is old, of all the tasks in the loop that it blocks."""
-    x, tasks = job.array("x", 1), []
-
-    async def take_handle():
-        job.on(x)
-
-    def body(_):
-        tasks.append(asyncio.ensure_future(take_handle()))
-        if len(tasks) == 2:
-            raise ea.EpochAborted("a machine was lost")
-
-    async def main():
-        tasks.append(asyncio.ensure_future(take_handle()))
-        job.phase("make", body)
-        await asyncio.wait(tasks)
-
-    asyncio.run(main())
-    assert [isinstance(task.exception(), ea.EpochAborted) for task in tasks] == [False, True, False]
-
-
-def steps_that_a_thread_hands_to_a_loop(job):
-    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
-
-    async def step(fails):
-        if fails:
-            refuse_a_sync(job)
-            return job.recover()
-        x[job.rank] += 1
-        return job.sync()
-
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(job.recover)  # That thread leads from now on.
-        pool.submit(events.run_forever)
-        try:
-            for fails in True, False, True, False:
-                asyncio.run_coroutine_threadsafe(step(fails), events).result()
-        finally:
-            events.call_soon_threadsafe(events.stop)
-    assert_array_equal(x[:], 2)
-
-
-def exception_in_one_of_several_loops(job):
-    def in_threads(phase, bad):
-        items = phase.share(100)
-        first = ThreadPoolExecutor(1).submit(lambda: [1 / (not bad) for _ in items]).exception()
-        assert list(items) == [] or first
-
-    def on_one_thread_of_a_pool(phase, bad):
-        def work(items, fails):
-            for _ in items:
-                if fails:
-                    raise OSError
-
-        items = phase.share(100)
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(work, items, bad), pool.submit(work, items, False)
-
-    def in_tasks(phase, bad):
-        async def work(items, fails):
-            for _ in items:
-                await asyncio.sleep(1 / (not fails) * 0)
-
-        async def main(items):
-            await asyncio.gather(work(items, bad), work(items, False), return_exceptions=True)
-        asyncio.run(main(phase.share(100)))
-
-    def in_batches_and_one_by_one(phase):
-        items = phase.share(100)
-        while batch := list(itertools.islice(items, 7)):
-            phase.sum("n", len(batch))
-        items = phase.share(100)
-        while ThreadPoolExecutor(1).submit(next, items, None).result() is not None:
-            phase.sum("n", 1)
-
-    def in_batches_of_a_function(phase):
-        def take(items):
-            return list(itertools.islice(items, 7))
-
-        items = phase.share(100)
-        while batch := take(items):
-            phase.sum("n", len(batch))
-
-    assert job.phase("count", in_batches_of_a_function)["n"] == 100
-    for body in in_threads, on_one_thread_of_a_pool, in_tasks:
-        job.phase("sound", lambda phase, body=body: body(phase, False))
-        with raises(ea.Error, match="skip_remaining_items"):
-            job.phase("spoiled", lambda phase, body=body: body(phase, True))
-    assert job.phase("count", in_batches_and_one_by_one)["n"] == 200
-
-
-def batches_of_a_share(job):
-    def nested(share):
-        return sum(len([first, *itertools.islice(share, 3)]) for first in share)
-
-    def pairs(share):
-        return sum(map(len, zip(share, share)))
-
-    def by_breaks(share):
-        count, before = 0, -1
-        while before < (before := count):
-            for _ in share:
-                count += 1
-                if count % 4 == 0:
-                    break
-        return count
-
-    def in_tasks(share):
-        async def take(in_a_loop):
-            batch = itertools.islice(share, 4)
-            return len([each for each in batch] if in_a_loop else list(batch))
-
-        count = 0
-        while size := asyncio.run(take(count % 8)):
-            count += size
-        return count
-
-    for way in nested, by_breaks, in_tasks:
-        found = job.phase("count", lambda phase, way=way: phase.sum("n", way(phase.share(24))))
-        assert found["n"] == 24
-    job.phase("pairs", lambda phase: pairs(phase.share(24)))
-
-
-def exception_before_a_second_loop(job):
-    def work(items, fails):
-        for _ in items:
-            if fails:
-                raise OSError
-
-    def in_one_function(share):
-        for fails in True, False:
-            with contextlib.suppress(OSError):
-                for _ in share:
-                    if fails:
-                        raise OSError
-
-    def in_a_pool(items_of_task):
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(work, items_of_task(), True), pool.submit(work, items_of_task(), False)
-
-    def through_generators(share):
-        in_a_pool(lambda: (item for item in share))
-
-    def on_one_iterator(share):
-        items = iter(share)
-        in_a_pool(lambda: items)
-
-    def counted(share):
-        in_a_pool(lambda: enumerate(share))
-
-    for way in in_one_function, through_generators, on_one_iterator, counted:
-        with raises(ea.Error, match="skip_remaining_items"):
-            job.phase("spoiled", lambda phase, way=way: way(phase.share(100)))
-
-
-def old_generators(job):
-    x, pending = job.array("x", job.size, "i8"), []
-
-    def add_one(to):
-        to[job.rank] += 1
-        yield
-
-    def body(phase, is_named):
-        pending.append(add_one(phase.on(x) if is_named else x))
-        if len(pending) == 1:
-            raise ea.EpochAborted("a machine was lost")
-        for work in pending:
-            with contextlib.suppress(ea.Error):
-                list(work)
-
-    def drive(action):
-        yield job.phase("add", action)
-
-    later = drive(lambda _: next(add_one(x)))
-    with raises(ea.Error, match="a generator that is older"):
-        next(drive(lambda phase: body(phase, False)))
-    pending.clear()
-    next(drive(lambda phase: body(phase, True)))
-    next(later)
-    job.phase("look", lambda _: assert_array_equal(x[:], 2))
-
-
-def threads_that_write_through_an_event_loop(job):
-    x, events, attempts = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
-    old_thread = ThreadPoolExecutor(1)
-
-    def add_one(to):
-        to[job.rank] += 1
-
-    async def add_in_task(to):
-        add_one(to)
-
-    def body(phase, hand_over, is_named):
-        attempts.append(phase)
-        events.run_until_complete(events.run_in_executor(old_thread, int))
-        if len(attempts) == 1:
-            raise ea.EpochAborted("a machine was lost")
-        events.run_until_complete(
-            events.run_in_executor(old_thread, hand_over, phase.on(x) if is_named else x))
-        events.run_until_complete(asyncio.sleep(0.01))
-
-    for hand_over in (lambda to: events.call_soon_threadsafe(add_one, to),
-                      lambda to: [asyncio.run_coroutine_threadsafe(add_in_task(to), events)]):
-        with raises(ea.Error, match="Give it a handle"):
-            job.phase("bare", lambda phase, way=hand_over: body(phase, way, False))
-        job.phase("named", lambda phase, way=hand_over: body(phase, way, True))
-    job.phase("look", lambda _: assert_array_equal(x[:], 2))
-
-
-def abort_once(job, body=id):
-    attempts = itertools.count()
-
-    def abort(phase):
-        body(phase)
-        if next(attempts) == 0:
-            raise ea.EpochAborted("a machine was lost")
-    job.phase("lose", abort)
-
-
-def new_threads_and_later_phases_after_an_abort(job):
-    x, events = job.array("x", job.size, "i8"), asyncio.new_event_loop()
-
-    def add_one():
-        x[job.rank] += 1
-
-    def adding():
-        yield add_one()
-
-    def through_a_new_thread(_):
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(events.call_soon_threadsafe, add_one)
-        events.run_until_complete(asyncio.sleep(0))
-
-    older = adding()
-    abort_once(job, through_a_new_thread)
-    job.phase("thread", through_a_new_thread)
-    job.phase("generator", lambda _: next(older))
-    job.phase("look", lambda _: assert_array_equal(x[:], 3))
-
-
-def old_asynchronous_generators(job):
-    x, pending = job.array("x", job.size, "i8"), []
-
-    async def add_later():
-        x[job.rank] += 1
-        yield
-
-    async def resume_first():
-        pending.append(add_later())
-        if len(pending) > 1:
-            await pending[0].asend(None)
-
-    with raises(ea.Error, match="a generator that is older"):
-        abort_once(job, lambda _: asyncio.run(resume_first()))
-
-
-def old_generators_after_recover(job):
-    x = job.array("x", job.size, "i8")
-
-    def add(then=id):
-        x[job.rank] += 1
-        yield then(0)
-
-    job.sync()
-    old, driver = add(), add(lambda _: job.sync())
-    refuse_a_sync(job)
-    job.recover()
-    next(old)
-    wait_for_all(job)  # The first to sync rolls the epoch back for all.
-    with raises(ea.UsageError, match="a generator that is older"):
-        job.sync()
-    job.recover()
-    next(driver)
-    assert_array_equal(x[:], 1)
+def suspended_work_that_runs_the_phases(job):
+    """The bodies and the recipe are plain functions, and the catalogue changes outside phases."""
+    def program():
+        x, y = job.array("x", 9, "i8"), job.array("y", 8, "i8")
+        x.resize(8)
+        job.phase("fill", lambda phase: phase.for_each(8, lambda row: x.__setitem__(row, row)))
+        job.phase("add", lambda _: job.rank or x.__setitem__(0, 5))
+        job.derive(y, [x], lambda rows: y.__setitem__(rows, 2 * x[rows]))
+        assert job.phase("look", lambda _: job.max("n", y[:].sum()))["n"] == 66
+        y.drop(), x.drop()
+
+    for carrier in CARRIERS:
+        carrier(program)()
 
 
 def a_failed_phase_that_a_late_worker_has_seen(job):
@@ -843,41 +502,6 @@ def a_failed_phase_that_a_late_worker_has_seen(job):
         with raises(Exception, match="first"):
             job.phase("first", fail)
         go_on(error)
-
-
-def tasks_that_share_a_context(job):
-    if sys.version_info < (3, 11):  # No task could be given one.
-        return
-    x, events, left = job.array("x", job.size, "i8"), asyncio.new_event_loop(), []
-    shared, attempts = contextvars.copy_context(), itertools.count()
-
-    def add_one():
-        x[job.rank] += 1
-
-    async def add_in_task():
-        add_one()
-
-    async def add_three(go):
-        await go
-        events.call_soon(add_one)
-        await asyncio.wait([events.create_task(add_in_task(), context=shared)])
-        add_one()
-
-    def body(_):
-        go = events.create_future()
-        left.append((go, events.create_task(add_three(go), context=shared)))
-        events.run_until_complete(asyncio.sleep(0))
-        if (attempt := next(attempts)) < 2:
-            raise ea.EpochAborted("a machine was lost")
-        assert attempt == 2
-        for go, _ in left:
-            go.set_result(None)
-        events.run_until_complete(asyncio.wait([task for _, task in left]))
-        left[-1][1].result()
-
-    job.phase("add", body)
-    assert all(isinstance(task.exception(), ea.EpochAborted) for _, task in left[:2])
-    job.phase("look", lambda _: assert_array_equal(x[:], 3))
 
 
 def bodies_that_do_not_run(job):

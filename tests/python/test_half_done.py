@@ -21,23 +21,16 @@ def run(start, *arguments):
 
 
 @pytest.mark.parametrize("program", [
-    "shares_that_are_left_early", "refused_assignments", "torn_assignments",
-    "torn_assignment_in_a_phase", "threads_that_write_columns", "old_coroutines",
-    "old_coroutines_before_recover", "coroutines_that_sync_or_recover",
-    "coroutines_that_drive_steps", "recover_after_refused_syncs", "changes_in_a_full_cache",
+    "shares_that_are_left_early", "exception_in_a_last_item", "one_loop_over_a_share",
+    "second_loops_over_a_share", "batches_of_a_share", "other_threads_take_from_a_share",
+    "a_share_of_an_aborted_attempt", "loops_over_neighbours", "refused_assignments",
+    "torn_assignments", "torn_assignment_in_a_phase", "threads_that_write_columns",
+    "threads_that_write_long_columns", "recover_after_refused_syncs", "changes_in_a_full_cache",
     "extremes_beyond_the_type", "masked_values", "leading_axes_of_one",
-    "attributes_of_a_dropped_array", "tasks_in_a_context_that_is_kept", "such_tasks_before_recover",
-    "bodies_that_do_not_run", "recover_in_a_child_task", "recover_on_a_thread_of_a_coroutine",
-    "threads_that_write_long_columns", "exception_in_a_last_item",
-    "old_callbacks_and_old_consumers", "tasks_that_await_a_recovery",
-    "exception_in_one_of_several_loops", "old_generators",
-    "threads_that_write_through_an_event_loop", "drivers_that_wait_in_any_way",
-    "a_driver_whose_refusal_nobody_sees", "later_callbacks_of_an_old_task",
-    "callbacks_of_a_retry_under_a_runner", "such_callbacks_after_recover", "phases_in_a_coroutine",
-    "steps_that_a_thread_hands_to_a_loop", "batches_of_a_share", "exception_before_a_second_loop",
-    "new_threads_and_later_phases_after_an_abort", "old_asynchronous_generators",
-    "old_generators_after_recover", "tasks_that_share_a_context",
-    "a_failed_phase_that_a_late_worker_has_seen"])
+    "attributes_of_a_dropped_array", "bodies_that_do_not_run", "recover_on_a_thread_of_a_coroutine",
+    "suspended_work_needs_a_handle", "suspended_work_of_an_aborted_attempt",
+    "suspended_work_between_syncs", "a_generator_that_makes_the_steps",
+    "suspended_work_that_runs_the_phases", "a_failed_phase_that_a_late_worker_has_seen"])
 def test_program(start, program):
     run(start, pathlib.Path(__file__).with_name("half_done.py"), program).succeeds()
 
@@ -93,8 +86,8 @@ def test_an_error_of_the_thread_that_runs_the_phases_fails_the_job(start, work, 
 @pytest.mark.parametrize("sequel, code", [
     ("", 1), ("with job: task.exception()", 1), ("task.exception(); job.leave()", 0),
     ("task.exception(); job.phase('other', id)", 0),
-    ("try: task.result()\nexcept Exception: pass", 0)])
-def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, code):
+    ("try: task.result()\nexcept Exception: pass", 1)])
+def test_a_last_phase_that_fails_in_a_task_fails_the_job(start, sequel, code):
     source = ("from concurrent.futures import ThreadPoolExecutor\n"
               "task = ThreadPoolExecutor().submit(job.phase, 'load', lambda _: 1 / 0)\n")
     job = run(start, "-c", PREAMBLE + source + sequel)
@@ -105,14 +98,13 @@ def test_a_failed_phase_in_a_task_that_nobody_asks_fails_the_job(start, sequel, 
     ("await asyncio.to_thread(fail)", "", 1), ("fail()", "", 1),
     ("with open(os.devnull): await asyncio.to_thread(fail)", "", 1),
     ("try: fail()\n finally: id(0)", "", 1), ("try: fail()\n except Exception: raise", "", 1),
-    ("try: fail()\n except Exception: pass", "", 0),
-    ("try: fail()\n except Exception: await asyncio.sleep(99)", "", 0),
-    ("try: fail()\n except Exception: raise OSError", "", 0),
-    ("await asyncio.to_thread(fail)", "try: await task\n except Exception: pass", 0),
-    ("fail()", "await asyncio.gather(task, return_exceptions=True)", 0),
-    ("await asyncio.to_thread(fail)", "task.exception()", 0),
-    ("try: fail()\n except Exception: pass\n try: await asyncio.sleep(99)\n finally: id(0)",
-     "task.cancel()", 0)])
+    ("try: fail()\n except Exception: pass", "", 1),
+    ("try: fail()\n except Exception: await asyncio.sleep(99)", "", 1),
+    ("try: fail()\n except Exception as error: raise OSError from error", "", 1),
+    ("fail()", "task.cancel()", 1), ("asyncio.get_running_loop().call_soon(fail)", "", 1),
+    ("await asyncio.to_thread(fail)", "task.exception()", 1),
+    ("await asyncio.to_thread(fail)", "task.exception(); job.leave()", 0),
+    ("try: fail()\n except Exception: job.phase('other', id)", "", 0)])
 def test_so_does_one_in_a_task_of_asyncio(folder, work, taken, code):
     source = PREAMBLE + f"""
 import asyncio, os
@@ -127,7 +119,7 @@ asyncio.run(main())
 """
     done = subprocess.run([sys.executable, "-c", source], cwd=folder, text=True,
                           env=os.environ | ENVIRONMENT, capture_output=True, timeout=120)
-    assert done.returncode == code, done.stderr
+    assert done.returncode == code and (code == 0 or "job.leave()" in done.stderr), done.stderr
 
 
 @pytest.mark.parametrize("call", ["ea.knn, job, 'none.h5'", "ea.import_file, job, 'none.h5', 'y'",
@@ -179,6 +171,22 @@ job.phase("second", lambda _: print("the second has run"))
 """)
     assert "without naming its attempt" in done.stderr
     assert "the first" not in done.stdout and "the second" in done.stdout
+
+
+def test_a_task_at_a_prompt_needs_no_handle_but_in_a_phase_after_an_abort(folder):
+    done = at_a_prompt(folder, """
+import asyncio
+async def add(): x[0] += 1
+
+asyncio.run(add())
+job.phase("first", lambda _: asyncio.run(add()))
+job.phase("second", lambda _: 1 / 0)
+job.phase("third", lambda _: asyncio.run(add()))
+asyncio.run(add())
+job.sync()
+print("found", x[0])
+""")
+    assert "found 3.0" in done.stdout and "a generator, a coroutine" in done.stderr
 
 
 def test_a_failed_derive_at_a_prompt_keeps_what_came_before(folder):

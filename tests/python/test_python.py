@@ -78,10 +78,6 @@ def test_the_retry_waits_for_the_views_of_late_tasks(run):
     run("late_tasks_that_hold_views").succeeds()
 
 
-def test_threads_that_take_from_one_share_lose_no_item(run):
-    run("threads_that_take_from_one_share").succeeds()
-
-
 def test_a_write_that_names_no_attempt_fails_the_job_and_shows_the_remedy(run):
     job = run("task_that_names_no_attempt")
     assert job.wait(60) == 1 and "array 'x'" in job.cause and "phase.on(array)" in job.cause

@@ -503,7 +503,7 @@ def tasks_that_outlive_their_attempt(job):
     def body(phase):
         first, mine = 3 * job.rank, phase.on(x)
         if not leftovers:
-            leftovers.extend(pool.submit(too_late, phase, mine, job.reductions(), first + row)
+            leftovers.extend(pool.submit(too_late, phase, mine, phase.reductions(), first + row)
                              for row in range(3))
             raise ea.EpochAborted("a machine was lost")
         thread = threading.Thread(target=add_one, args=[phase, mine, first])
@@ -727,18 +727,6 @@ def late_tasks_that_hold_views(job):
     job.phase("check", lambda _: assert_array_equal(x[:], 3))
 
 
-def threads_that_take_from_one_share(job):
-    pool = ThreadPoolExecutor(4)
-
-    def body(phase):
-        share = phase.share(30)
-        counts = [pool.submit(lambda: sum(1 for _ in share)) for _ in range(4)]
-        phase.sum("n", sum(count.result() for count in counts))
-
-    for _ in range(100):
-        assert job.phase("count", body)["n"] == 30
-
-
 def task_that_names_no_attempt(job):
     """Nobody looks at its future."""
     x = job.array("x", job.size, "i8")
@@ -755,6 +743,7 @@ def dask(job):
     values = np.random.default_rng(1).random(x.shape)
     if job.rank == 0:
         dask.array.from_array(values, chunks=(7001, 3)).store(job.on(x), lock=False)
+        dask.array.from_array(values[:9]).store(x, regions=np.s_[:9, :], scheduler="synchronous")
     job.sync()
     assert_allclose(dask.array.from_array(x).mean(axis=0).compute(), values.mean(axis=0))
     assert_array_equal(dask.array.from_array(x, chunks=(9999, 2))[::-5, 1], values[::-5, 1])

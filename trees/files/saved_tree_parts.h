@@ -29,11 +29,15 @@ inline std::vector<std::string> tree_parts_of(const Job& job, const std::string&
 }
 
 /// Collective. Drops the array; and if it is a saved tree, all arrays that belong to it.
-inline void drop_with_parts(Job& job, const std::string& name) {
+inline void drop_with_parts(Job& job, const RawArray& array) {
+  const std::string& name = array.name();
   const bool is_tree = job.attribute(tree_attribute_of(name)).has_value();
-  job.open(name, /*type=*/"*").drop();
+  array.drop();
   if (!is_tree) return;
   for (const std::string& part : tree_parts_of(job, name)) job.open(part).drop();
+}
+inline void drop_with_parts(Job& job, const std::string& name) {
+  drop_with_parts(job, job.open(name, /*type=*/"*"));
 }
 
 }  // namespace epocharray::trees

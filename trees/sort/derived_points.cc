@@ -54,10 +54,9 @@ std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, c
       .parts = tree.buckets.count(),
       .records_of = [own](std::uint64_t bucket) { return own->buckets.points_of(bucket); },
       .make = [&job, own, runs](Phase&,
-                                std::uint64_t bucket) { sort_again(job, *own, runs, bucket); },
-      .has_one_pass = true};
+                                std::uint64_t bucket) { sort_again(job, *own, runs, bucket); }};
   recipe.sources.push_back(tree.buckets.offsets().array());
-  job.derive(recipe, build);
+  epocharray::detail::derive_in_phases(job, recipe, build);
   return std::make_shared<DerivedPoints>(DerivedPoints{runs, tree.points.states()});
 }
 

@@ -28,9 +28,6 @@ class DerivedExtents {
   /// Whether the program has ended, and given up all of them. Only its run still knows of the
   /// arrays, so that a resume with further phases can remake them.
   bool are_dropped() const { return state_.are_dropped(); }
-  /// Whether a remake has given the recipe's arrays their last values while they were being made in
-  /// several passes. The later passes have worked on those, so all parts must be remade in the end.
-  bool is_unsettled(ArrayId recipe) const;
   const wire::Derived& encoded() const { return state_; }
 
   /// Takes in a delta's or a snapshot's lists. `arrays` are all that are derived from now on.

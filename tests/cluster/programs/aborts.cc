@@ -41,13 +41,14 @@ class Trial {
     ASSERT_EQ(calls.size(), kCalls);
     if (is_doomed) {
       old_ = calls;
-      for (size_t turn = 0; turn < cut_; ++turn) on_a_thread(calls[order_[turn]]);
+      for (size_t turn = 0; turn < cut_; ++turn) make(calls, order_[turn]);
       throw EpochAborted("a machine was lost");
     }
     for (size_t turn = 0; turn < kCalls; ++turn) {
-      on_a_thread(calls[order_[turn]]);
+      make(calls, order_[turn]);
       if (old_.empty() || turn < cut_) continue;
       EXPECT_THROW(on_a_thread(old_[order_[turn]]), EpochAborted) << "call " << order_[turn];
+      EXPECT_THROW(old_[order_[turn]](), EpochAborted) << "call " << order_[turn];
     }
   }
 
@@ -58,6 +59,10 @@ class Trial {
   }
 
  private:
+  /// The last call asks a share for an item, which only the body's thread may do.
+  static void make(const Calls& calls, size_t index) {
+    index == kCalls - 1 ? calls[index]() : on_a_thread(calls[index]);
+  }
   static void on_a_thread(const std::function<void()>& call) {
     std::exception_ptr error;
     std::jthread([&] {

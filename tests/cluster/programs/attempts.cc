@@ -110,7 +110,7 @@ TEST(Attempts, AHandleEndsWithItsEpochButStillReads) {
 }
 
 /// One thread takes turns at the work of both attempts, as an event loop's does.
-TEST(Attempts, AThreadThatTakesTheRetrysItemsDoesNoOldWork) {
+TEST(Attempts, AThreadThatRunsTheRetrysItemsDoesNoOldWork) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("a", 4 * job.size());
   std::optional<Share> old_share;
@@ -123,26 +123,57 @@ TEST(Attempts, AThreadThatTakesTheRetrysItemsDoesNoOldWork) {
       phase.accumulate(array, sum);  // A barrier, as above.
       throw EpochAborted("once more");
     }
-    on_own_thread([&, mine = phase.on(array)] {
-      EXPECT_THROW(old_share->next(), EpochAborted);
-      while (const auto item = share.next()) mine.write({4 * *item, 4 * *item + 1})[0] += 1;
-      for (const Change& change : old_work) EXPECT_THROW(change(), EpochAborted);
-    });
+    while (const auto item = share.next()) {
+      on_own_thread([&, mine = phase.on(array)] {
+        EXPECT_THROW(old_share->next(), EpochAborted);
+        mine.write({4 * *item, 4 * *item + 1})[0] += 1;
+        for (const Change& change : old_work) EXPECT_THROW(change(), EpochAborted);
+      });
+    }
   });
   expect_ones(job, array);
 }
 
-TEST(Attempts, TakingAnItemNamesNoAttempt) {
+/// Counts the items, and throws in the first if it `fails`.
+void count_items(const Share& share, const Reductions& sums, bool fails) {
+  while (const auto item = share.next()) {
+    if (fails) throw std::runtime_error("this item's file can't be read");
+    sums.sum("done", 1);
+  }
+}
+
+TEST(Attempts, OnlyTheBodysThreadTakesFromAShare) {
   Job job = Job::join();
-  const Words array = job.array<uint64_t>("a", job.size());
-  const auto body = [&](Phase& phase) {
-    on_own_thread([&, share = phase.share(Items{0})] {
-      share.next();
-      EXPECT_THROW(array.set(job.rank(), 1), UsageError);
-    });
-    phase.accumulate(array, sum);  // A barrier, so that no worker fails before all have tried.
+  for (const bool fails : {true, false}) {
+    const auto body = [&](Phase& phase) {
+      const Share share = phase.share(Items{100});
+      std::async(std::launch::async, count_items, share, phase.reductions(), fails).wait();
+      count_items(share, phase, false);
+    };
+    EXPECT_THAT([&] { job.phase("count", body); }, throws<Error>("ea_for_each"));
+  }
+}
+
+TEST(Attempts, ASecondLoopOverAShareHidesNoException) {
+  Job job = Job::join();
+  const auto in_two_loops = [&](Phase& phase) {
+    const Share share = phase.share(Items{100});
+    for (const bool fails : {true, false})
+      std::async(std::launch::deferred, count_items, share, phase.reductions(), fails).wait();
   };
-  EXPECT_THAT([&] { job.phase("set", body); }, throws<Error>("`mine = phase."));
+  EXPECT_THAT([&] { job.phase("count", in_two_loops); }, throws<Error>("inside the loop"));
+  const auto catching_inside = [&](Phase& phase) {
+    const Share share = phase.share(Items{100});
+    while (const auto item = share.next()) {
+      try {
+        if (*item == 42) throw std::out_of_range("no such file");
+      } catch (const std::out_of_range&) {
+        continue;
+      }
+      phase.sum("done", 1);
+    }
+  };
+  EXPECT_EQ(job.phase("count", catching_inside).integer("done"), 99);
 }
 
 /// A thread has them from the aborted attempt, and ends them only after the retry's body.

@@ -10,7 +10,7 @@
 namespace epocharray::test {
 namespace {
 
-TEST(CCalls, ABodyThatFailsLeavesNoCheckoutBehind) {
+TEST(CCalls, CheckoutsThatAFailedBodyLeavesStopNoSync) {
   static ea_job* job;
   static ea_array* array;
   ASSERT_EQ(ea_join(&job), EA_OK);
@@ -143,7 +143,29 @@ TEST_F(CAttempts, TheBodysWriteStaysValidMemory) {
                 });
 }
 
-TEST_F(CAttempts, AThreadThatHasEndedLeavesNoCheckoutBehind) {
+TEST_F(CAttempts, TheBodysReadKeepsItsBytesUntilItIsReleased) {
+  Held read;
+  const auto expect_held = [&] { ASSERT_EQ(read.words[0], 9 * kPerBlock); };
+  abort_between([&](ea_phase*) { read = check_out(array, 9, EA_READ); },
+                [&](ea_phase*) { expect_unchanged(expect_held); });
+  // Later syncs pass the read. They show rank 0's writes, and the read shows none of another
+  // worker.
+  for (const uint64_t value : {uint64_t{7}, 9 * kPerBlock}) {
+    run([&](ea_phase*) {
+      return ea_rank(job) == 0 ? ea_put(array, 9 * kPerBlock, 9 * kPerBlock + 1, &value) : EA_OK;
+    });
+    run([&](ea_phase*) {
+      const Held later = check_out(array, 9, EA_READ);
+      EXPECT_EQ(later.words[0], value);
+      ea_release(later.checkout);
+      if (ea_rank(job) != 0) expect_held();
+      return EA_OK;
+    });
+  }
+  ea_release(read.checkout);
+}
+
+TEST_F(CAttempts, TheReadOfAThreadThatHasEndedStopsNoSync) {
   abort_between([&](ea_phase*) { std::thread([&] { check_out(array, 0, EA_READ); }).join(); },
                 [](ea_phase*) {});
 }
@@ -164,6 +186,72 @@ TEST_F(CAttempts, AnOldPhaseGivesNoItemOfTheRetry) {
   EXPECT_EQ(ea_integers(job, "items", &items, 1, nullptr), EA_OK);
   EXPECT_EQ(items, 90);
   EXPECT_EQ(ea_next(ended, &begin, &end), EA_USAGE_ERROR);
+}
+
+TEST(CCalls, OnlyTheBodysThreadAsksForItems) {
+  ea_job* job = nullptr;
+  ASSERT_EQ(ea_join(&job), EA_OK);
+  const ea_phase_body body = [](ea_phase* phase, void*) {
+    uint64_t begin = 0, end = 0;
+    ea_status status = ea_share_items(phase, 100);
+    std::thread([&] { EXPECT_NE(ea_next(phase, &begin, &end), EA_OK); }).join();
+    while (status == EA_OK && (status = ea_next(phase, &begin, &end)) == EA_OK && begin < end) {
+    }
+    return status;
+  };
+  EXPECT_NE(ea_run_phase(job, "count", body, nullptr), EA_OK);
+  EXPECT_THAT(ea_last_error(), testing::HasSubstr("ea_for_each"));
+  EXPECT_EQ(ea_leave(job), EA_OK);
+}
+
+TEST_F(CAttempts, ForEachRunsEachItemOnceOnAllThreadsThroughAnAbort) {
+  const ea_item_body count = [](uint64_t begin, uint64_t end, void* context) {
+    auto* const own = static_cast<ea_job*>(context);
+    if (begin == 500 && is_first_time("item 500")) return EA_EPOCH_ABORTED;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    std::vector<int64_t> counts(1000 + ea_threads(own));
+    std::fill(&counts[begin], &counts[end], 1);
+    counts[1000 + ea_thread_index()] = 1;
+    return ea_reduce_integers(own, "counts", EA_SUM, counts.data(), counts.size());
+  };
+  run([&](ea_phase* phase) { return ea_for_each(phase, 1000, count, job); });
+  std::vector<int64_t> counts(1000 + ea_threads(job));
+  EXPECT_EQ(ea_integers(job, "counts", counts.data(), counts.size(), nullptr), EA_OK);
+  EXPECT_THAT(std::vector(counts.begin(), counts.begin() + 1000), testing::Each(1));
+  EXPECT_THAT(counts, testing::Each(testing::Gt(0)));
+  EXPECT_FALSE(is_first_time("item 500"));
+}
+
+TEST_F(CAttempts, ForEachChunkCoversTheArrayAndItsItemsNeedNoHandle) {
+  const ea_item_body flip = [](uint64_t begin, uint64_t end, void* context) {
+    const auto* const own = static_cast<ea_array*>(context);
+    std::vector<uint64_t> words(end - begin);
+    const ea_status status = ea_get(own, begin, end, words.data());
+    for (uint64_t& word : words) word = ~word;
+    return status != EA_OK ? status : ea_put(own, begin, end, words.data());
+  };
+  run([&](ea_phase* phase) { return ea_for_each_chunk(phase, array, 7001, flip, array); });
+  run([&](ea_phase*) {
+    std::vector<uint64_t> words(ea_records(array));
+    const ea_status status = ea_get(array, 0, words.size(), words.data());
+    for (uint64_t i = 0; i < words.size() && !HasFailure(); ++i) EXPECT_EQ(words[i], ~i);
+    return status;
+  });
+  run([&](ea_phase* phase) { return ea_for_each_chunk(phase, array, 0, flip, array); });
+}
+
+TEST_F(CAttempts, AnItemThatFailsFailsItsPhaseWhateverTheBodyReturns) {
+  static constexpr ea_item_body kItem = [](uint64_t item, uint64_t, void*) {
+    return item == 42 ? ea_error("no such file") : EA_OK;
+  };
+  const ea_phase_body body = [](ea_phase* phase, void* hides_it) {
+    const ea_status status = ea_for_each(phase, 100, kItem, nullptr);
+    return hides_it != nullptr ? EA_OK : status;
+  };
+  EXPECT_EQ(ea_run_phase(job, "tell", body, nullptr), EA_JOB_FAILED);
+  EXPECT_THAT(ea_last_error(), testing::HasSubstr("no such file"));
+  EXPECT_NE(ea_run_phase(job, "hide", body, job), EA_OK);
+  EXPECT_THAT(ea_last_error(), testing::HasSubstr("for_each"));
 }
 
 TEST(CCalls, ALoopThatIsLeftEarlyMustSaySo) {

@@ -123,7 +123,8 @@ TEST(Derived, AFailedMakingIsNotReadFromTheCache) {
                       .sources = {arrays.source},
                       .records_of = [](uint64_t) { return Range(); },
                       .make = [](Phase&, uint64_t) {}};
-  EXPECT_THROW(job.derive(recipe, [] { throw JobFailed("no good"); }), JobFailed);
+  EXPECT_THROW(detail::derive_in_phases(job, recipe, [] { throw JobFailed("no good"); }),
+               JobFailed);
   job.phase("use", [&](Phase&) {
     EXPECT_TRUE(arrays.derived.cached(last.begin));
     EXPECT_THAT([&] { arrays.derived.read(last); }, throws<UsageError>("has failed"));
@@ -313,23 +314,25 @@ TEST(Driven, ARecipeThatAddsLosesAnOwnerDuringAndAfterItsMaking) {
   EXPECT_GT(arrays.parts_remade(), 0);
 }
 
+template <class SomeJob>
+constexpr bool kTakesPassesOfTheProgram = requires(
+    SomeJob job, Recipe recipe, std::function<void()> passes) { job.derive(recipe, passes); };
+static_assert(!kTakesPassesOfTheProgram<Job>, "after a loss they would see finished records");
+
+/// The first pass is in an ordinary array, so a reduction sees its values also after a loss.
 TEST(Driven, AnOwnerIsLostBetweenThePassesOfAMaking) {
   Job job = Job::join();
   const Doubled arrays(job);
+  const Words& first = arrays.source;
   const Words& scaled = arrays.derived;
   const Chunks parts = scaled.chunks(scaled.records_per_extent() / 2);
-  const auto set = [&](Range range) { add_to(scaled, range, 0, 1); };
-  const auto scale = [&](Range range) { add_to(scaled, range, 10, 0); };
-  const Recipe recipe{.arrays = {scaled},
-                      .parts = parts.count(),
-                      .records_of = [&](uint64_t part) { return parts[part]; },
-                      .make = [&](Phase&, uint64_t part) { set(parts[part]), scale(parts[part]); }};
-  job.derive(recipe, [&] {
-    job.phase("set", [&](Phase& phase) { phase.for_each(parts, set); });
-    arrays.lose_an_owner("between the passes");
-    job.phase("scale", [&](Phase& phase) { phase.for_each(parts, scale); });
+  job.phase("set", [&](Phase& phase) {
+    phase.for_each(parts, [&](Range range) { add_to(first, range, 0, 1); });
   });
-  if (parameter("STOP") != 0) throw std::runtime_error("out of coffee");
+  job.derive(parts, {first},
+             [&](Range range) { add_to(scaled, range, 0, 10 * first.get(range.begin)); });
+  arrays.lose_an_owner("between the passes");
+  expect_all(job, first, 1);
   expect_all(job, scaled, 10);
   const int64_t remade = arrays.parts_remade();
   EXPECT_GT(remade, 0);

@@ -2,7 +2,7 @@
 import subprocess
 
 import pytest
-from harness import EPOCHARRAY, wait_until
+from harness import EPOCHARRAY
 
 SAVE = "--cache", "16MiB", "--", EPOCHARRAY, "generate", "uniform", "-n", 100, "--array", "points"
 IN_MEMORY = "EPOCHARRAY_STORE_IN_MEMORY"
@@ -23,7 +23,7 @@ def mount(folder):
 
     yield mount_on
     for path in reversed(mounted):
-        wait_until(lambda path=path: subprocess.run(["umount", path]).returncode == 0, "umount")
+        subprocess.run(["umount", "--lazy", path], check=True)  # Other tests' namespaces may hold it.
 
 
 def format_part(image, offset_mib=0):

@@ -87,6 +87,15 @@ def test_a_store_of_three_hosts_opens_whole(release, make_hosts, folder):
     check(launchers[0], arrays, folder)
 
 
+def test_a_store_that_ran_with_a_sites_etcd_opens_without_it(make_hosts, folder):
+    hosts, arrays = make_hosts(3), {"rows": np.arange(20_000)}
+    unpack("0.3.0-with-a-sites-etcd", folder)
+    launchers = hosts.launch_all(*reader_of(arrays), env=ENVIRONMENT)
+    for launcher in launchers.values():
+        launcher.succeeds(120)
+    check(launchers[0], arrays, folder)
+
+
 @pytest.mark.parametrize(("removed", "workers"), [("kept", 2), ("store", 3)])
 def test_a_named_run_goes_on_from_its_store_or_its_checkpoint(removed, workers, start, folder):
     unpack("0.2.0-named-run", folder)

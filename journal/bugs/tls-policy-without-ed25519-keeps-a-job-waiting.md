@@ -6,8 +6,8 @@
 
 **Fix.** A process first shakes hands with itself in memory, and names the policy if that fails. We could have overridden the policy for our own connections, but it is the site's to decide.
 
-**Test.** `test_a_policy_without_ed25519_is_named_at_once` in tests/cluster/test_strict_systems.py.
+**Test.** `test_a_policy_without_ecdsa_is_named_at_once` in tests/cluster/test_strict_systems.py.
 
-**Cost.** One more handshake in each process that uses TLS. Such a site still can't run a job on several hosts.
+**Cost.** One more handshake in each process that uses TLS. The keys [are on P-256 now](tls-policy-without-ed25519-is-refused.md).
 
 **Found by** an independent check.

@@ -9,7 +9,7 @@ import h5py
 import numpy as np
 import pytest
 
-from harness import BUILD
+from harness import BUILD, EPOCHARRAY
 
 IO_URING_ENTER = 426
 FLOCK = {"x86_64": 73, "aarch64": 32}[platform.machine()]
@@ -74,12 +74,21 @@ def test_hdf5_is_read_where_files_have_no_locks(folder):
     assert float(subprocess.check_output(words, cwd=folder)) == 6
 
 
-def test_a_policy_without_ed25519_is_named_at_once(make_hosts, folder):
+def allowing_only(signatures, folder):
     (folder / "policy.cnf").write_text(
         "openssl_conf = top\n[top]\nssl_conf = tls\n[tls]\nsystem_default = policy\n"
-        "[policy]\nSignatureAlgorithms = ECDSA+SHA256:RSA+SHA256\n"
+        f"[policy]\nSignatureAlgorithms = {signatures}\n"
     )
-    launcher = make_hosts(1).launch(
-        0, "--", "true", env={"OPENSSL_CONF": str(folder / "policy.cnf")}
-    )
+    return {"OPENSSL_CONF": str(folder / "policy.cnf")}
+
+
+def test_a_job_runs_under_a_policy_without_ed25519(make_hosts, folder):
+    save = "--cache", "16MiB", "--", EPOCHARRAY, "generate", "uniform", "-n", 100, "--array", "p"
+    policy = allowing_only("ECDSA+SHA256:RSA+SHA256", folder)
+    for launcher in make_hosts(3).launch_all(*save, env=policy).values():
+        launcher.succeeds(90)
+
+
+def test_a_policy_without_ecdsa_is_named_at_once(make_hosts, folder):
+    launcher = make_hosts(1).launch(0, "--", "true", env=allowing_only("RSA+SHA256", folder))
     assert launcher.wait(60) == 2 and "OpenSSL does not allow" in launcher.cause

@@ -1,6 +1,8 @@
 #include "platform/https/credentials.h"
 
 #include <fmt/format.h>
+#include <openssl/core_names.h>
+#include <openssl/ec.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
@@ -27,14 +29,34 @@ const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
 }
 
-/// Any 32 bytes are an Ed25519 key, and its signatures need no randomness.
+/// The curve is P-256, which even the strictest policies allow.
 Key derive_key(const std::string& secret, std::string_view purpose) {
   std::array<unsigned char, 32> seed{};
   EA_CHECK(HMAC(EVP_sha256(), secret.data(), int(secret.size()), bytes_of(purpose), purpose.size(),
                 seed.data(), nullptr));
-  Key key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()));
-  EA_CHECK(key);
-  return key;
+  seed[0] &= 0x7F;  // The number must be below the curve's order.
+  const Owned<BIGNUM, BN_clear_free> number(BN_bin2bn(seed.data(), seed.size(), nullptr));
+  const Owned<EC_GROUP, EC_GROUP_free> curve(EC_GROUP_new_by_curve_name(NID_X9_62_prime256v1));
+  const Owned<EC_POINT, EC_POINT_free> point(EC_POINT_new(curve.get()));
+  std::array<unsigned char, 65> public_key{};
+  EA_CHECK(EC_POINT_mul(curve.get(), point.get(), number.get(), nullptr, nullptr, nullptr) &&
+           EC_POINT_point2oct(curve.get(), point.get(), POINT_CONVERSION_UNCOMPRESSED,
+                              public_key.data(), public_key.size(), nullptr) &&
+           BN_bn2nativepad(number.get(), seed.data(), seed.size()) > 0);
+
+  std::string curve_name = SN_X9_62_prime256v1;
+  std::array parts{
+      OSSL_PARAM_construct_utf8_string(OSSL_PKEY_PARAM_GROUP_NAME, curve_name.data(), 0),
+      OSSL_PARAM_construct_BN(OSSL_PKEY_PARAM_PRIV_KEY, seed.data(), seed.size()),
+      OSSL_PARAM_construct_octet_string(OSSL_PKEY_PARAM_PUB_KEY, public_key.data(),
+                                        public_key.size()),
+      OSSL_PARAM_construct_end()};
+  const Owned<EVP_PKEY_CTX, EVP_PKEY_CTX_free> maker(
+      EVP_PKEY_CTX_new_from_name(nullptr, "EC", nullptr));
+  EVP_PKEY* key = nullptr;
+  EA_CHECK(maker && EVP_PKEY_fromdata_init(maker.get()) == 1 &&
+           EVP_PKEY_fromdata(maker.get(), &key, EVP_PKEY_KEYPAIR, parts.data()) == 1);
+  return Key(key);
 }
 
 Certificate unsigned_certificate(const Key& key, std::string_view name, uint32_t serial) {
@@ -58,7 +80,7 @@ void add_extension(const Certificate& certificate, int kind, const std::string& 
 
 void sign(const Certificate& certificate, const Certificate& issuer, const Key& issuer_key) {
   X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer.get()));
-  EA_CHECK(X509_sign(certificate.get(), issuer_key.get(), nullptr) > 0);
+  EA_CHECK(X509_sign(certificate.get(), issuer_key.get(), EVP_sha256()) > 0);
 }
 
 struct Identity {
@@ -124,8 +146,8 @@ void check_policy_allows(const Context& context) {
   }
   ERR_clear_error();
   throw UsageError(
-      "this host's OpenSSL does not allow TLS with Ed25519 and X25519, by which a job's hosts know "
-      "each other. Ask for them to be allowed in its policy (openssl.cnf, or OPENSSL_CONF)");
+      "this host's OpenSSL does not allow TLS with ECDSA on P-256, by which a job's hosts know "
+      "each other. Ask for that to be allowed in its policy (openssl.cnf, or OPENSSL_CONF)");
 }
 
 }  // namespace
@@ -148,7 +170,9 @@ Tls tls_from_secret(const std::string& secret, const std::string& host) {
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN);
   // A stranger must not be able to choose costly work for us: a slow group, or many certificates.
   // Ours has under 1 KB, with the longest name that a host can have.
-  EA_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519") == 1);
+  // An OpenSSL in FIPS mode has no X25519.
+  EA_CHECK(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256") == 1 ||
+           SSL_CTX_set1_groups_list(context.get(), "P-256") == 1);
   SSL_CTX_set_max_cert_list(context.get(), 1 << 10);
   [[maybe_unused]] static const bool kIsAllowed = (check_policy_allows(context), true);
   return {context};

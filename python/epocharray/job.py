@@ -52,7 +52,7 @@ def join() -> "Job":
         else:
             _fail_at_errors_of_leading_threads(_joined)
         atexit.register(_wait_for_calls, _joined)  # The last to be registered runs first.
-        atexit.register(_end_at_exit, _joined, getattr(sys, "last_value", None))
+        atexit.register(_end_at_exit, _joined, _uncaught_error())
     return _joined
 
 
@@ -75,9 +75,18 @@ def _is_in_task_or_thread() -> bool:
             or _attempts.running_event_loop() is not None)
 
 
+def _uncaught_error() -> Optional[BaseException]:
+    """The exception that has ended the main module, if any. A library that prints one and goes on
+    sets `sys.last_value` too, but that traceback does not reach the outermost frame."""
+    trace = getattr(sys, "last_traceback", None)
+    is_outermost = (trace is not None and trace.tb_frame.f_back is None
+                    and trace.tb_frame.f_code.co_name in ("<module>", "_run_module_as_main"))
+    return getattr(sys, "last_value", None) if is_outermost else None
+
+
 def _end_at_exit(job: "Job", earlier_error: Optional[BaseException]) -> None:
     _let_daemons_end_quietly()
-    error = getattr(sys, "last_value", None)
+    error = _uncaught_error()
     if error is not None and error is not earlier_error and not _is_at_prompt():
         return job._fail_for(error)
     try:
@@ -103,8 +112,7 @@ def _fail_at_uncaught_errors(job: "Job") -> None:
 
     def report_and_fail(kind: type[BaseException], error: BaseException, trace: Any) -> None:
         report(kind, error, trace)
-        is_uncaught = error is getattr(sys, "last_value", None)  # A program may call the hook too.
-        if is_uncaught and _awaited_threads():
+        if error is _uncaught_error() and _awaited_threads():  # A program may call the hook too.
             job._fail_for(error)
     sys.excepthook = report_and_fail
 

@@ -74,6 +74,22 @@ def test_an_exit_inside_a_phase_fails_the_job(start, source):
     assert job.wait(60) == 1 and "'make x'" in job.cause and "sys.exit after the phase" in job.cause
 
 
+@pytest.mark.parametrize("source", [
+    "import code; code.InteractiveInterpreter(globals()).runsource('1 / 0')",
+    "import ctypes; ctypes.pythonapi.PyRun_SimpleString(b'1 / 0')"])
+def test_an_exception_that_was_only_printed_fails_no_job(start, source):
+    source = ("import threading, time; threading.Thread(target=time.sleep, args=[1]).start()\n"
+              f"{source}\njob.phase('go on', id)")
+    assert "ZeroDivisionError" in run(start, "-c", PREAMBLE + source).succeeds().stderr
+
+
+@pytest.mark.parametrize("words", [["program.py"], ["-m", "program"]])
+def test_one_that_ends_the_main_module_does(start, folder, words):
+    (folder / "program.py").write_text(PREAMBLE + "def work(): 1 / job.rank\nwork()")
+    job = run(start, *words)
+    assert job.wait(60) == 1 and "ZeroDivisionError" in job.cause
+
+
 @pytest.mark.parametrize("work, code", [("job.phase('load', lambda _: 1 / 0)", 1),
                                         ("(job.phase('load', id), 1 / 0)", 1),
                                         ("(job.sync(), 1 / 0)", 1), ("1 / 0", 0)])

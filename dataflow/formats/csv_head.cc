@@ -34,8 +34,8 @@ bool are_column_numbers(std::span<const Field> fields) {
 }
 
 /// Whether the first of two or three columns may only number the rows, as R and pandas do by
-/// default. Either it alone is quoted, or it has another whole number in each row, beside
-/// fractions. In a few rows that is often chance, unless they count up from 0 or 1.
+/// default. It alone is quoted, or it counts up from 0 or 1, or it has another whole number in each
+/// of many rows, beside fractions.
 bool may_begin_with_row_numbers(std::span<const Line> rows) {
   const std::vector<Field>& first = rows[0].fields;
   if (first.size() < 2 || first.size() > 3 || !first[0].is_number) return false;
@@ -53,7 +53,7 @@ bool may_begin_with_row_numbers(std::span<const Line> rows) {
     counts_up &= number == std::to_string(count++);
     has_fractions |= std::ranges::any_of(row.fields, is_fraction);
   }
-  return has_fractions && (counts_up || rows.size() > kFewRows);
+  return counts_up || (has_fractions && rows.size() > kFewRows);
 }
 
 /// How many lines that are not ours have letters, and so may say what the columns are.

@@ -4,7 +4,7 @@
 
 **Cause.** Any two or three unnamed columns were a position.
 
-**Fix.** Such a table gets the mark `has_unread_names`, which an import keeps, if its first column alone is quoted, or has distinct whole numbers beside fractions. Up to ten rows, those must count up from 0 or 1. A search then asks for `--position`.
+**Fix.** Such a table gets the mark `has_unread_names`, which an import keeps, if its first column alone is quoted, counts up from 0 or 1 over three rows or more, or has distinct whole numbers beside fractions in more than ten. A search then asks for `--position`.
 
 **Test.** `test_the_numbers_of_rows_are_no_coordinate` in tests/python/test_text_tables.py.
 

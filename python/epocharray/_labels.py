@@ -12,6 +12,7 @@ _UNNAMED = (None, "index", "dim_0")  # What they call an index that the user has
 # Names which show that two or three numbers may be something else than x, y and z in that order.
 _TELLING = re.compile(r"[xyz]|id|index|mass|l|theta|phi|_?(ra|de|dec|alpha|delta)(j\d+|deg|rad)?"
                       r"([\W_].*)?|.?(lon|long|longitude|lat|latitude)([\W_].*)?", re.IGNORECASE)
+_OF_AN_AXIS = re.compile(r"(^|[\W_])(p|v|pos)?[xyz]($|[\W_])", re.IGNORECASE)
 
 
 def is_table(value: Any) -> bool:
@@ -54,15 +55,20 @@ def _split(array: Any, named: Sequence[str]) -> dict[Any, Any]:
     of_first, of_second = (_names_along(array, dim) for dim in array.dims)
     if _say_something(of_second, named):
         return dict(zip(of_second, array.T))
-    telling = {name.lower() for name in of_first if _say_something([name], named)}
     if not (of_first and array.dims[0] == "variable"):
-        if not telling or len(telling) < min(2, len(of_first) / 2):
+        if not _may_name_columns(of_first, named):
             return {"position": array}
         if array.shape[1] in (2, 3) and set(map(str.lower, of_first)) not in AXES:
             raise UsageError(
                 f"the labels {', '.join(of_first[:9])} of this DataArray's first axis may name "
                 f"columns or points: give its `to_dataset({array.dims[0]!r})` or its `values`")
     return dict(zip(of_first, array))
+
+
+def _may_name_columns(labels: Sequence[str], named: Sequence[str]) -> bool:
+    """Whether two of them, or half, are such names as x, pos_x or mass."""
+    count = sum(bool(_say_something([name], named) or _OF_AN_AXIS.search(name)) for name in labels)
+    return count > 0 and count >= min(2, len(labels) / 2)
 
 
 def _names_along(array: Any, dim: Any) -> list[str]:
@@ -104,6 +110,10 @@ def table_of_rows(rows: Sequence[Any], named: Sequence[str]) -> Optional[dict[st
     fields = [_fields_of(row) for row in rows]
     kinds = {tuple(row) for row in fields}
     if not any(_say_something(names, named) for names in kinds):
+        labels = _as_names([getattr(row, "name", None) for row in rows])
+        if _may_name_columns(labels, named) and np.shape(rows[0]) in ((2,), (3,)):
+            raise UsageError(f"the items {', '.join(labels[:9])} of this list may be columns or "
+                             "points: give a dict of columns, or an array of points")
         return None
     if len({frozenset(names) for names in kinds}) > 1:
         if kinds <= {(), ("x", "y"), ("x", "y", "z")}:

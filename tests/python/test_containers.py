@@ -121,6 +121,16 @@ def test_labels_that_may_name_columns_or_points_are_refused(bodies, names):
     assert len(ea.knn(plain.to_array("column").values, 1)) == len(columns)
 
 
+@pytest.mark.parametrize("names", ["x y z", "pos_x pos_y pos_z m"])
+def test_a_list_of_the_columns_of_three_bodies_is_no_list_of_points(names):
+    pandas, _ = pytest.importorskip("pandas"), pytest.importorskip("xarray")
+    frame = pandas.DataFrame(np.arange(12.0).reshape(3, 4)).iloc[:, : len(names.split())]
+    frame.columns = names.split()
+    for table in frame, frame.to_xarray():
+        with pytest.raises(ea.UsageError, match="columns or points"):
+            ea.knn([table[name] for name in frame], 1)
+
+
 def test_rows_whose_names_make_no_difference_are_numbers():
     Point, Other = (collections.namedtuple("Point", names) for names in ("x y z", "a b c"))
     for rows in [Other(*row) for row in POINTS], [Point(*POINTS[0]), *POINTS[1:]]:

@@ -340,12 +340,13 @@ def test_two_comments_that_may_be_the_names_give_none(read, tmp_path, other):
         ('"{}" {} {}', [1, 2, 3, 4]),
         ('"{}",{},{}', [7, 2]),
         ("{} {} {}", [1, 2, 3]),
-        ("{},{},{}", [0, 1, 2, 3]),
+        ("{},{:.0f},{:.0f}", [0, 1, 2, 3]),
         ("{}\t{}\t{}", range(900, 100, -30)),
     ],
 )
 def test_the_numbers_of_rows_are_no_coordinate(job, tmp_path, form, numbers):
     plane = np.random.default_rng(1).random((len(numbers), 2))
+    plane = np.round(plane * 1000) if ".0f" in form else plane
     text = "".join(form.format(number, *point) + "\n" for number, point in zip(numbers, plane))
     (path := tmp_path / "a.txt").write_text(text)
     with pytest.warns(UserWarning, match="only numbered"):

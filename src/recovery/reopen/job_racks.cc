@@ -102,7 +102,9 @@ void judge_racks(std::span<const wire::Offer> offers, const OpeningTerms& terms,
       share_one_rack(here)) {
     plan.lone_rack = here[0].rack();
   } else if (is_starting && std::ranges::includes(present, listed)) {
-    plan.refusal = why_one_host_is_needed(with_counted_racks(racks.of(listed), record));
+    // A drain must not keep the next job from starting with the same list.
+    if (const MachineList staying = racks.of(listed); staying.size() == std::ssize(listed))
+      plan.refusal = why_one_host_is_needed(with_counted_racks(staying, record));
   }
   if (!plan.lone_rack.empty() || !plan.refusal.empty()) plan.record.reset();
 }

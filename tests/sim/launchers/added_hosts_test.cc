@@ -141,7 +141,8 @@ class ChangingSite {
     for (const wire::Machine& machine : record().commit_machines()) {
       if (machine.name() != leaver) *staying.Add() = machine;
     }
-    if (staying.size() < 2 || !can_be_found(staying, record())) return;  // It is refused.
+    if (staying.size() < 2 || share_one_rack(staying) || !can_be_found(staying, record()))
+      return;  // It is refused.
     world_.run_until([&] { return hosts_.try_to_leave(leaver); }, 30s);
     hosts_.stop_launcher(leaver);
     std::erase(in_use_, leaver);
@@ -184,6 +185,16 @@ class ChangingSite {
       in_use_.push_back(name);
       if (is_listed) listed_.push_back(name);
     }
+    do_without_racks_if_refused();
+  }
+
+  /// A new list is refused if it has just one host outside a rack. The operator does as told.
+  void do_without_racks_if_refused() {
+    std::map<std::string, size_t> in_rack;
+    for (const std::string& host : listed_) ++in_rack[hosts_.at(host).rack];
+    const auto is_single = [](const auto& rack) { return rack.second == 1; };
+    if (in_rack.size() != 2 || std::ranges::count_if(in_rack, is_single) != 1) return;
+    for (const std::string& host : in_use_) hosts_.at(host).rack = "0";
   }
 
   void launch(const Names& names, bool is_mistyped = false) {

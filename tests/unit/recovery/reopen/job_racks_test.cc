@@ -112,8 +112,17 @@ TEST_F(JobRacks, AStartIsRefusedIfOneHostsLossWouldLeaveOne) {
   for (const char* racks : {"ab", "aabb", "aaabc"}) EXPECT_TRUE(open(racks).record) << racks;
   EXPECT_FALSE(open("aaba").record);
   EXPECT_THAT(open("aaba").refusal, HasSubstr("2 is the only host outside rack a"));
-  store_.add_launches(kLaunch);  // A job that is under way may have drained a host.
+  store_.add_launches(kLaunch);  // An opening in the middle of a job is no start.
   EXPECT_TRUE(open("aaba").record);
+}
+
+TEST_F(JobRacks, ButNotIfADrainHasMadeItSo) {
+  wire::Drain& drain = *store_.add_drains();
+  drain.set_machine("3");
+  drain.set_state(wire::Drain::DONE);
+  drain.set_is_for_good(true);
+  EXPECT_TRUE(open("aabb").record);
+  EXPECT_EQ(open("aaBb").lone_rack, "a");
 }
 
 }  // namespace

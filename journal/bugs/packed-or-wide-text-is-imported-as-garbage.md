@@ -10,4 +10,4 @@ Reading UTF-16 was rejected: workers cut a file at any newline byte, and would n
 
 **Test.** tests/python/test_encodings.py, which also runs each command that a refusal advises.
 
-**Cost.** A file in Latin-1 must be converted, even if only a comment has such a byte. So must a CSV output whose text was not UTF-8 in its source.
+**Cost.** A file in Latin-1 must be converted, even if only a comment has such a byte. So must a CSV output whose text was not UTF-8 in its source. An import of 108 MB took 0.86 to 1.25 s of CPU, against 0.75 to 1.01 s before, in six alternating runs on a busy machine.

@@ -22,8 +22,8 @@ def mount(folder):
         mounted.append(path)
 
     yield mount_on
-    for path in reversed(mounted):
-        subprocess.run(["umount", "--lazy", path], check=True)  # Other tests' namespaces may hold it.
+    for path in reversed(mounted):  # Lazily, since other tests' namespaces may hold a copy.
+        subprocess.run(["umount", "--lazy", path], check=True)
 
 
 def format_part(image, offset_mib=0):
@@ -66,7 +66,9 @@ def test_hosts_on_two_parts_of_one_image_need_the_operators_word(mount, make_hos
         part = f"offset={host * PART_MIB << 20},sizelimit={PART_MIB << 20}"
         mount(hosts.folder(host), "-o", f"loop,{part}", image)
     for host in 0, 1:
-        switch = {"SLURM_TOPOLOGY_ADDR": f"leaf{host}.node", "SLURM_TOPOLOGY_ADDR_PATTERN": "switch.node"}
-        assert is_refused(hosts.launch(host, *SAVE, env=switch), str(image), "--rack", "--shared-disk")
+        switch = {"SLURM_TOPOLOGY_ADDR": f"leaf{host}.node",
+                  "SLURM_TOPOLOGY_ADDR_PATTERN": "switch.node"}
+        launcher = hosts.launch(host, *SAVE, env=switch)
+        assert is_refused(launcher, str(image), "--rack", "--shared-disk")
     succeed(hosts.launch_all("--shared-disk", *SAVE).values())
     succeed([hosts.launch(host, "--rack", host, "--", EPOCHARRAY, "ls") for host in (0, 1)])

@@ -27,8 +27,8 @@ class Linked(Committing):
 
     def start(self, host, program, among=range(3), options=()):
         self.install(host, program)
-        self.launch(host, among=among, options=options, failure_timeout_s=2,
-                    env={"LINK": str(self._folder / f"link-{host}"), "EPOCHARRAY_MAY_DIFFER": "LINK"})
+        env = {"LINK": str(self._folder / f"link-{host}"), "EPOCHARRAY_MAY_DIFFER": "LINK"}
+        self.launch(host, among=among, options=options, failure_timeout_s=2, env=env)
 
 
 def test_a_job_does_not_start_on_two_builds(make_hosts, folder):

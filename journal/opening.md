@@ -24,7 +24,7 @@ Each rule is about the machines that made one commit. If those lie in fewer than
 | A sync returns | A quorum, and at least two machines, have recorded the commit. |
 | A view change goes on; a lease is renewed | The job has two machines, and those that hold the last commit are a quorum of it. A view change that has all of that commit's machines needs only all but one rack to hold it. |
 | The base of an opening | The witnesses' newest commit, by the number of its job and then by its epoch. |
-| The opening may go on | For the base, and for every newer commit that a witness has prepared: the absent machines lie in one rack. And the witnesses are sturdy, or those with sound disks span two racks (a disk is sound if its mark is intact, or if the absent machines answer with empty disks), or every listed host answers. In that last case, if a machine of the commit is empty, all empty hosts must lie in one rack. |
+| The opening may go on | For the base, and for every newer commit that a witness has prepared: the absent machines lie in one rack. And the witnesses are sturdy, or those with sound disks span two racks (a disk is sound if its mark is intact, or if the absent machines answer with empty disks), or every listed host answers. In that last case, if a machine of the commit is empty, the other must be marked, and all empty hosts must lie in one rack. |
 | The opening takes effect | It is a commit that changes no block, of a job whose number is above all that the witnesses have joined. **All** witnesses prepare it, and only they. From then on their disks serve no older job. They keep the lists of machines of their earlier prepares until they hear from a live job. |
 | Its first commit of blocks | Waits for old leases, unless every listed host answered. |
 | A drain ends | A sync has returned for a commit without the leaver. |
@@ -134,3 +134,5 @@ The search found three more things:
 
 Reading found one more: both machines of a commit may be added hosts, whose own lists no opening has seen. A listed host now replaces one of two machines only if one of those is listed too.
 The model gives all hosts the same list, so it does not cover that.
+
+[An opening never guesses](openings-never-guess.md) has what was changed after 0.3.0, and the check of these mends.

@@ -1,6 +1,6 @@
 # Three losses that no opening can see
 
-**Found by** reading the rules, and then shown on pretend hosts. These are open, and each has a script in tests/known_bugs.
+**Found by** reading the rules, and then shown on pretend hosts. [An opening never guesses](../openings-never-guess.md) says how they were ended, and what is left as a limit.
 
 Each pairs two histories that leave the very same bytes on every host that answers, and the same command. A launcher must act alike in both. In one, the manual promises a start without an operator.
 

@@ -12,7 +12,7 @@
 
 **The new test's first form** failed now and then. It counted c's dead member as a voter, and so killed a while the ledger had only two.
 
-**What remains.** If b's disk is put back, and not emptied, a and b agree, and no opening can tell that from the truth: [opening-cannot-see-what-no-disk-tells.md](opening-cannot-see-what-no-disk-tells.md).
+**What remained** was b's disk being put back, and not emptied: [old-disk-passes-for-the-last-commit.md](old-disk-passes-for-the-last-commit.md).
 
 **Test.** `a_host_that_is_struck_off_the_list_takes_no_commit_with_it` in tests/cluster/test_other_stores.py, and `ALoneWitnessWaitsForAHostThatWasStruckOffWithoutADrain`.
 

@@ -155,6 +155,8 @@ struct Settings {
 
   /// This host's disk is known not to have been put back (ledger/record/quorum.h).
   bool is_marked = false;
+  /// Tells its mark from the host's earlier ones (launcher/link/rollback_mark.h). 0 if unknown.
+  uint32_t mark_series = 0;
   /// This host was a witness of the ledger's opening, or has caught up with it since.
   bool has_opening = false;
   /// Unless it is empty, the launcher's reason to refuse any job but a visit.

@@ -46,21 +46,6 @@ def test_empty_listed_hosts_begin_no_store_beside_added_ones_that_ask_for_them(m
     job.stop()
 
 
-def test_the_only_listed_host_comes_back_empty_beside_added_ones_at_work(make_hosts, folder):
-    job = Committing(make_hosts(3), folder)
-    job.launch(0, among=[0])
-    job.goes_on()
-    add(job, 1, 2, among=[0])
-    job.goes_on()
-    job.wait_for_voters([0, 1, 2])
-    job.destroy(0)
-    for _ in range(3):
-        job.goes_on()
-    job.launch(0, among=[0])
-    wait_until(lambda: "won" in job.launchers[0].stdout, "its first commit", 90)
-    job.stop()
-
-
 def test_an_old_disk_beside_an_empty_one_hears_of_an_added_host(make_hosts, folder):
     job = Committing(make_hosts(4), folder)
     job.launch(*LISTED, among=LISTED)
@@ -97,6 +82,38 @@ def follow_advice(job, text):
         launcher.wait(90)
     job.launch(*listed, among=listed)
     job.goes_on()
+
+
+def is_kept_out(job, added, *working):
+    launcher = job.launchers[added]
+    wait_until(lambda: "--hosts" in launcher.stderr or "won" in launcher.stdout, "its word", 90)
+    job.goes_on(*working)
+    return "won" not in launcher.stdout
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_list_of_one_host_takes_no_added_one(make_hosts, folder, is_late):
+    job = Patient(make_hosts(2), folder)
+    if not is_late:
+        add(job, 1, among=[0])
+    job.launch(0, among=[0])
+    job.goes_on(0)
+    if is_late:
+        add(job, 1, among=[0])
+    assert is_kept_out(job, 1, 0)
+    follow_advice(job, job.launchers[1].stderr)
+    assert "won" in job.launchers[1].stdout
+    job.stop()
+
+
+def test_a_list_of_one_rack_takes_added_hosts_only_of_that_rack(make_hosts, folder):
+    job = Patient(make_hosts(4), folder)
+    job.launch(*LISTED, among=LISTED, options=("--rack", "a"))
+    job.goes_on()
+    for host, rack in (2, "a"), (3, "b"):
+        job.launch(host, among=LISTED, options=("--rack", rack, "--host", job.hosts.addresses[host]))
+    job.goes_on(0, 1, 2)
+    assert is_kept_out(job, 3, 0, 1, 2)
 
 
 def test_a_listed_host_that_a_later_start_needs_is_not_drained(make_hosts, folder):

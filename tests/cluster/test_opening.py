@@ -49,6 +49,44 @@ def test_a_workers_files_are_put_back_without_the_rest_of_its_host(make_hosts, f
     job.stop()
 
 
+@pytest.mark.parametrize("witness", ["commits", "catches up", "only promises"])
+def test_a_mark_does_not_count_once_its_host_has_had_another(make_hosts, folder, witness):
+    """A launcher with a /dev/shm of its own leaves the marks of an earlier job as they were."""
+    job = Committing(make_hosts(3), folder)
+    job.launch(0, 1, 2)
+    job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    copy_folder(job.hosts.folder(0), folder / "snapshot")
+
+    if witness == "only promises":
+        job.hosts.block_port(1, 14703)
+    if witness == "catches up":
+        (folder / "stop.hold").touch()
+    wrapper = job.hosts.wrapper
+    job.hosts.wrapper = lambda host: [*wrapper(host), *(WITH_OWN_MEMORY if host == 0 else ())]
+    job.launch(0, 1, 2)
+    job.hosts.wrapper = wrapper
+    if witness == "commits":
+        job.goes_on()
+    if witness == "catches up":
+        wait_until(lambda: "holding" in job.launchers[1].stdout, "a phase", 90)
+    if witness != "only promises":
+        job.hosts.crash(1)
+    (folder / "stop.hold").unlink(missing_ok=True)
+    for _ in range(3):
+        job.goes_on(0, 2)
+    job.hosts.crash(0, 1, 2)
+    job.hosts.heal()
+    copy_folder(folder / "snapshot", job.hosts.folder(0))
+    (job.hosts.launcher_folder(0) / "launcher.unmarked").unlink()  # The snapshot has none.
+
+    job.launch(0, 1)
+    wait_for_refusal(job.launchers[0])
+    job.launch(2)
+    job.goes_on()
+    job.stop()
+
+
 def test_a_host_that_was_away_undoes_no_work_of_an_added_one(make_hosts, folder):
     job, listed = Committing(make_hosts(3), folder), [0, 1]
     job.launch(*listed, among=listed)

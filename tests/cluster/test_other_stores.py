@@ -1,6 +1,7 @@
 """Listed hosts that belong to another job, another store or another time, and must not count."""
 import contextlib
 import shutil
+import signal
 import subprocess
 import time
 
@@ -67,27 +68,29 @@ def test_the_only_voter_starts_after_a_reboot_once_the_other_host_answers(make_h
 
 @pytest.mark.parametrize("slip", ["mistyped", "not mounted"])
 def test_an_empty_folder_is_a_witness_only_where_its_host_kept_the_store(mount, make_hosts, folder, slip):
-    hosts = make_hosts(2)
+    hosts, everyone = make_hosts(3), [0, 1, 2]
     disk = mount("ext4", hosts.folder(1))
-    passes(launch(hosts, [0, 1], write=1))
+    passes(launch(hosts, everyone, write=1))
     copy_folder(hosts.folder(0), folder / "snapshot")
     passes(launch(hosts, [0, 1], expect=1, write=2))
     put_back(hosts, 0, folder / "snapshot")
     with pytest.MonkeyPatch.context() as patch, contextlib.ExitStack() as afterwards:
         if slip == "mistyped":
-            patch.setattr(hosts, "folder", lambda host: disk / "typo" if host else folder / "host-0")
+            patch.setattr(hosts, "folder",
+                          lambda host: disk / "typo" if host == 1 else folder / f"host-{host}")
         else:
             wait_until(lambda: subprocess.run(["umount", disk]).returncode == 0, "the disk to be free")
             afterwards.callback(subprocess.run, ["mount", "-o", "loop", folder / "image-0", disk])
-        job = launch(hosts, [0, 1], "--unavailable-timeout", 60, "--start-timeout", 60, expect=1)
+        job = launch(hosts, everyone, "--unavailable-timeout", 60, "--start-timeout", 60, expect=1)
         job[0].wait_for_output(f"its disk not mounted, on {hosts.addresses[1]}")
-        hosts.crash(0, 1)
-    assert job[0].stdout == job[1].stdout == ""
-    passes(launch(hosts, [0, 1], expect=2))
+        hosts.crash(*everyone)
+    assert not any(launcher.stdout for launcher in job.values())
+    passes(launch(hosts, everyone, expect=2, write=3))
     # A disk that is really lost needs no operator.
-    hosts.erase_marks(0)
+    for host in 0, 2:
+        hosts.erase_marks(host)
     shutil.rmtree(hosts.launcher_folder(1))
-    passes(launch(hosts, [0, 1], expect=2))
+    passes(launch(hosts, everyone, expect=3))
 
 
 def test_the_launcher_of_another_job_is_no_witness(make_hosts, start, folder):
@@ -251,6 +254,34 @@ def test_a_mix_of_two_copies_is_refused_however_they_are_named(make_hosts, folde
     passes(stores.launch(second, stores.all, expect=1))
 
 
+@pytest.mark.parametrize("original", ["kept", "removed"])
+def test_a_mix_of_two_copies_is_refused_if_no_host_has_both(make_hosts, folder, original):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    stores.path("copy", 1).rename(stores.path("second", 1))
+    for host in stores.all if original == "removed" else ():
+        shutil.rmtree(stores.path("store", host))
+
+    def launch_mix(*options):
+        return (stores.launch("copy", [0], *options, expect=1, write=2)
+                | stores.launch("second", [1], *options, expect=1, write=2))
+
+    for launcher in launch_mix(*IMPATIENT).values():
+        assert launcher.wait(60) == 1 and "Give every host the same copy" in launcher.cause
+        assert "add --rebuild-ledger" in launcher.cause
+    passes(launch_mix("--rebuild-ledger"))
+    passes(stores.launch("copy", [0], expect=2) | stores.launch("second", [1], expect=2))
+
+
+def test_a_fresh_copy_does_not_join_a_later_job_of_another(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(4), folder)
+    stores.path("copy", 3).rename(stores.path("second", 3))
+    passes(stores.launch("copy", [0, 1, 2], *SOON, expect=1, write=2))
+    wait_for_commit(stores.launch("copy", [0, 1, 2], *SOON, expect=2, write=3, linger=1))
+    stray = stores.launch("second", [3], expect=2, write=3, linger=1)[3]
+    stray.wait_for_output("Give every host the same copy")
+    assert not stray.workers()
+
+
 def test_a_mix_of_two_copies_is_still_named_once_the_other_host_has_gone(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(2), folder)
     for host in stores.all:
@@ -260,7 +291,7 @@ def test_a_mix_of_two_copies_is_still_named_once_the_other_host_has_gone(make_ho
     left.wait_for_output("Give every host the same copy")
     stores.hosts.crash(1)
     assert left.wait(60) == 1
-    assert "Give every host the same copy" in left.cause and "--rebuild-ledger" not in left.cause
+    assert "Give every host the same copy" in left.cause and "waits for the launchers" not in left.cause
 
 
 def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
@@ -357,7 +388,8 @@ def test_neither_of_two_stores_that_cannot_hear_each_other_runs_the_job(make_hos
     passes(launch(hosts, range(6), "--new", *SOON, only=halves[0], expect=1))
 
 
-def test_a_host_that_is_struck_off_the_list_takes_no_commit_with_it(make_hosts, folder):
+@pytest.mark.parametrize("disk", ["wiped", "put back"])
+def test_a_host_that_is_struck_off_the_list_takes_no_commit_with_it(make_hosts, folder, disk):
     job = Committing(make_hosts(3), folder)
     job.launch(0, 1, 2)
     job.goes_on()
@@ -367,11 +399,16 @@ def test_a_host_that_is_struck_off_the_list_takes_no_commit_with_it(make_hosts, 
     job.launch(2)
     job.wait_for_voters([2, 1, 0])
     wait_until(job.launchers[2].workers, "its worker", 90)
+    job.hosts.signal(1, signal.SIGSTOP)
     job.hosts.crash(0)
+    copy_folder(job.hosts.folder(1), folder / "snapshot")
+    job.hosts.signal(1, signal.SIGCONT)
     job.hosts.heal()
     job.goes_on(1, 2)
     job.hosts.crash(2)
     job.hosts.destroy(1)
+    if disk == "put back":
+        copy_folder(folder / "snapshot", job.hosts.folder(1))
 
     job.launch(0, 1, among=[0, 1])
     wait_for_refusal(job.launchers[0])

@@ -80,6 +80,25 @@ def test_two_hosts_lose_the_disk_with_the_member_and_need_no_operator(make_hosts
     passes(launch(hosts, [0, 1], expect=1))
 
 
+@pytest.mark.parametrize("disk", ["sound", "put back"])
+def test_a_lone_witness_without_a_mark_needs_the_printed_command(make_hosts, start, folder, disk):
+    hosts = make_hosts(2)
+    passes(launch(hosts, [0, 1], write=1))
+    copy_folder(hosts.folder(0), folder / "snapshot")
+    passes(launch(hosts, [0, 1], expect=1, write=2))
+    hosts.destroy(1)
+    if disk == "put back":
+        hosts.destroy(0)
+        copy_folder(folder / "snapshot", hosts.folder(0))
+    else:
+        hosts.erase_marks(0)
+    version = 2 if disk == "sound" else 1
+    stuck = launch(hosts, [0, 1], *IMPATIENT, expect=version)
+    passes({host: start(*advice, wrapper=hosts.wrapper(host),
+                        env=environment(words=WORDS, expect=version))
+            for host, advice in [(host, advice_of(each)) for host, each in stuck.items()]})
+
+
 def test_every_member_is_lost_and_a_host_that_was_left_out_undoes_nothing(make_hosts, folder):
     hosts = make_hosts(4)
     passes(launch(hosts, [0, 1, 2, 3], write=1))

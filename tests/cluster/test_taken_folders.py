@@ -322,22 +322,22 @@ def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_resto
 
 
 def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
-    job = Committing(make_hosts(3), folder)
+    job = Committing(make_hosts(4), folder)
 
     def launch(*which):
         for host in which:
-            job.launch(host, among=[0], failure_timeout_s=5, options=(
+            job.launch(host, among=[0, 1], failure_timeout_s=5, options=(
                 "--checkpoint", folder / "saved", "--host", job.hosts.addresses[host]))
 
-    for which in [0], [1, 2]:
+    for which in [0, 1], [2, 3]:
         launch(*which)
         job.goes_on()
     job.launchers[0].process.send_signal(signal.SIGUSR1)
     assert all(launcher.wait(90) == 75 for launcher in job.launchers.values())
-    launch(0)
+    launch(0, 1)
     job.launchers[0].wait_for_output("waiting for a ledger", times=2)
     assert not list(folder.glob("*/*/set-aside"))
-    launch(1, 2)
+    launch(2, 3)
     job.goes_on()
     job.stop()
 

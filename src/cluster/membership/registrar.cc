@@ -77,6 +77,7 @@ wire::Registration Registrar::own_registration(bool has_commit) const {
   registration.mutable_identity()->set_rack(settings.rack);
   registration.mutable_identity()->set_is_rack_a_hint(settings.is_rack_a_hint);
   registration.mutable_identity()->set_folder_place(settings.folder_place);
+  registration.mutable_identity()->set_mark_series(settings.mark_series);
   registration.mutable_member()->set_address(network_.address());
   registration.mutable_member()->set_process(process_);
   registration.mutable_member()->set_has_commit(has_commit);

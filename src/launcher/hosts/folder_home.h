@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 
 namespace epocharray {
 
@@ -21,17 +20,20 @@ class FolderHome {
   /// False if the folder may be either: it has no note, or the folder of its note is gone.
   bool is_sure() const { return is_sure_; }
 
-  /// The workers' data on this host whose path has the longest ending in common with `dir`, which
-  /// is another host's --dir. Nothing if this folder has not left its home, or if that is its
-  /// present place or its home.
-  std::optional<std::filesystem::path> counterpart_of(const std::filesystem::path& dir) const;
+  /// A digest of what has changed in the folder's path since it last joined a job, such as "store"
+  /// to "trial". If nothing has, that of the change by which it was copied, or 0.
+  uint64_t path_change() const { return new_change_ != 0 ? new_change_ : copying_change_; }
+  /// Whether the folder has left its home, but not by the way that another host's has taken. Fresh
+  /// copies have the same bytes, so only that tells them apart.
+  bool has_gone_elsewhere(uint64_t others_change) const;
 
   /// Durably notes that the folder joins a job on that copy. Throws std::system_error.
   void settle(uint32_t copyings, uint64_t copy_id);
 
  private:
   const std::filesystem::path folder_;
-  std::filesystem::path home_ = folder_;
+  uint64_t new_change_ = 0;
+  uint64_t copying_change_ = 0;
   uint32_t copyings_ = 0;
   uint64_t copy_id_ = 0;
   bool is_sure_ = false;

@@ -96,6 +96,7 @@ wire::Offer HostFolder::examine_disks() {
   offer.set_host(workers_.front().machine);
   was_renamed_ = is_renamed(offer);
   offer.set_is_marked(is_marked());
+  offer.set_mark_series(mark_series());
   offer.set_copyings(home_.copyings());
   offer.set_copy_id(home_.copy_id());
   offer.set_is_sure_of_copyings(home_.is_sure());
@@ -109,15 +110,6 @@ wire::Offer HostFolder::examine_disks() {
   }
   *offer.mutable_command() = purpose_of(workers_.front()).command();
   return offer;
-}
-
-std::string HostFolder::find_copy_like(const std::string& dir) const try {
-  const std::optional<fs::path> place = home_.counterpart_of(dir);
-  if (!place) return "";
-  const uint64_t store = last_joined_store(*place);
-  return store != 0 && store == record_.binding.store ? place->parent_path().string() : "";
-} catch (const std::system_error&) {
-  return "";  // It may be another user's.
 }
 
 bool HostFolder::are_disks_superseded() const {

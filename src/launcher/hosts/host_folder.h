@@ -25,7 +25,8 @@ struct nlohmann::adl_serializer<Message> {
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses, folder_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses, folder_ids,
+                                                mark_series, others)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerBinding, ledger, members, revision, member_id,
                                                 store, opening, number, copyings, copy_id)
 
@@ -44,7 +45,7 @@ class HostFolder {
   /// Writes ledger.json again if someone has removed or emptied it.
   void restore();
   wire::Offer examine_disks();
-  std::string find_copy_like(const std::string& dir) const;
+  const FolderHome& home() const { return home_; }
   bool are_disks_superseded() const;
   void set_disks_aside();
   CommitHistory history_of_disks() const;
@@ -54,6 +55,7 @@ class HostFolder {
 
   /// As in Settings.
   bool is_marked() const { return !marking_.empty(); }
+  uint32_t mark_series() const { return mark_.series(); }
   /// Whatever the folder was before, a worker has now brought it up to date.
   void note_caught_up(bool is_visit);
 

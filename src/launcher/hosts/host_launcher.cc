@@ -68,11 +68,7 @@ JobIdentity identify_job(const HostList& hosts, const JobOptions& options) {
   const fs::path folder =
       options.folder.empty() ? ""
                              : (fs::absolute(options.folder) / "").lexically_normal().parent_path();
-  std::error_code unreadable;
-  return {.command = digest(program),
-          .hosts = digest(listed),
-          .folder = folder,
-          .real_folder = fs::canonical(folder, unreadable)};
+  return {.command = digest(program), .hosts = digest(listed), .folder = folder};
 }
 
 std::vector<Settings> lay_out_host(const StoreFolder& folder, const HostList& hosts,
@@ -303,6 +299,7 @@ class HostLauncher final : LedgerAgent::Workers {
 
   void refresh(Settings& worker) {
     worker.is_marked = folder_.is_marked() || agent_.remembers_opening();
+    worker.mark_series = folder_.mark_series();
     worker.why_only_visits = first_worker_.why_only_visits;
     worker.has_opening = agent_.has_opening();
     env_.point_at(agent_.binding(), worker);

@@ -13,7 +13,7 @@
 
 namespace epocharray {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, real_folder, common_start,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, path_change, common_start,
                                    common_ending, has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
                                    binding, member, offer_id, history, is_superseded, offer, listed,

@@ -53,8 +53,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url, host,
     port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
     scrub_bytes_per_s, failure_timeout, save_interval, start_timeout, unavailable_timeout,
-    leaves_two_copies, ask_after_epoch, is_marked, has_opening, why_only_visits, job_began_at,
-    ended_processes, adapts_timeouts, launcher_port, workers_on_host)
+    leaves_two_copies, ask_after_epoch, is_marked, mark_series, has_opening, why_only_visits,
+    job_began_at, ended_processes, adapts_timeouts, launcher_port, workers_on_host)
 
 namespace {
 

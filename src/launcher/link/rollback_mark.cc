@@ -104,7 +104,7 @@ RollbackMark::RollbackMark(const fs::path& folder)
   remove_orphans(in_memory_.parent_path());
   if (!matches()) {
     erase();
-    counter_ = random_id() / 2;
+    counter_ = random_id() << kCounterBits;
   }
 }
 

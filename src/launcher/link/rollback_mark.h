@@ -22,10 +22,15 @@ class RollbackMark {
 
   /// Whether the folder is as it was at the last `advance`, by this process or an earlier one.
   bool matches() const;
+  /// Changes whenever a launcher finds no match. A launcher with another /dev/shm can't erase the
+  /// old mark, which would match an old snapshot. So the other hosts remember the latest series.
+  uint32_t series() const { return uint32_t(counter_ >> kCounterBits) | 1U << 31; }
   void advance();
   void erase() const;
 
  private:
+  static constexpr int kCounterBits = 36;  // They last for decades.
+
   const std::filesystem::path folder_;
   /// The mark's copy in /dev/shm. Empty if there is no safe place for it.
   const std::filesystem::path in_memory_;

@@ -13,7 +13,7 @@ struct JobIdentity {
   uint64_t hosts = 0;
   /// This host's --dir, as an absolute path.
   std::string folder;
-  std::string real_folder;  ///< With its links resolved.
+  uint64_t path_change = 0;  ///< At the launcher's start, as in launcher/hosts/folder_home.h.
   /// The start and the end of that path which the --dir of each other host of the job has too, as
   /// far as they have answered. Usually all of it. Empty if they have nothing in common.
   std::string common_start;

@@ -97,6 +97,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       known_hosts_(options_.hosts),
       changed_(loop) {
   opener_.make_offer();
+  self_.job.path_change = env_.path_change();
   self_.is_superseded = self_.store != 0 && env_.are_disks_superseded();
   peers_.set_latest_store(env_.latest_store());
   scope_.spawn(consult_peers_forever());
@@ -286,16 +287,13 @@ bool LedgerAgent::is_held_by_another_store(uint64_t store) {
 /// Two fresh copies of a store have the same bytes, and a job on parts of both would spoil both.
 bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
   for (const LauncherStatus& other : answers) {
-    if (self_.store == 0 || other.store != self_.store || other.host == self_.host || !other.busy ||
-        other.job_is_over)
+    if (self_.store == 0 || other.store != self_.store || !other.busy || other.job_is_over ||
+        options_.rebuild || !env_.has_gone_elsewhere(other.job.path_change))
       continue;
-    std::string copy = env_.find_copy_like(other.job.real_folder);
-    if (copy.empty()) copy = env_.find_copy_like(other.job.folder);
-    if (copy.empty()) continue;
     self_.obstacle = fmt::format(
-        "{} was given the copy of the store that is {} here. Give every host the same copy. If "
-        "that folder is only left over, remove it",
-        other.host, copy);
+        "this host's folder was copied or moved to {}, and that on {} to {}. Give every host the "
+        "same copy of the store. If these are one copy, add --rebuild-ledger on every host",
+        self_.job.folder, other.host, other.job.folder);
     refusal_stands_until_ = loop_.now() + kGrace;
     return true;
   }
@@ -513,9 +511,7 @@ bool LedgerAgent::is_due(const OpeningPlan& plan, const Answers& offering) {
   if (!plan.record) return false;
   if (!able_since_) able_since_ = now;
   // Of two witnesses, one knows of the added hosts. Otherwise those get the time to call.
-  // Beside a single listed host they may even be at work, so it allows for a call that was lost.
-  const Duration time_to_call = kTimeToBeCalled + (options_.hosts.size() > 1 ? 0s : kIdlePoll);
-  if (plan.record->commit_machines_size() < 2 && age() < time_to_call) return false;
+  if (plan.record->commit_machines_size() < 2 && age() < kTimeToBeCalled) return false;
   const bool may_be_alive = heard_of_.ledger != 0 && heard_of_.ledger != left_ledger_;
   const Duration patience = may_be_alive ? kGrace : std::min(options_.failure_timeout, kGrace);
   const auto earlier = std::ranges::count_if(offering, [this](const LauncherStatus& other) {

@@ -38,6 +38,9 @@ struct Proposal {
   uint64_t number = 0;
   std::map<std::string, std::string> witnesses;  ///< With their racks.
   std::map<std::string, uint64_t> folder_ids;    ///< Of the witnesses.
+  std::map<std::string, uint32_t> mark_series;   ///< Likewise.
+  /// The listed hosts that are no witnesses. A witness's own --hosts may lack them.
+  std::set<std::string> others;
 };
 
 /// The ledger that a launcher belongs to.
@@ -250,9 +253,9 @@ class LedgerEnv {
   virtual void save(const HostRecord& record) = 0;
   /// What this host offers, but for what is in ledger.json. No worker may be running.
   virtual wire::Offer examine_disks() = 0;
-  /// If this host's folder has just been copied or moved: the --dir of another copy on this host,
-  /// which is named like another host's `dir`. Empty if there is none.
-  virtual std::string find_copy_like(const std::string& /*dir*/) { return ""; }
+  /// As in launcher/hosts/folder_home.h.
+  virtual uint64_t path_change() const { return 0; }
+  virtual bool has_gone_elsewhere(uint64_t /*others_change*/) const { return false; }
   /// As in launcher/hosts/superseded_disks.h.
   virtual bool are_disks_superseded() { return false; }
   virtual void set_disks_aside() {}

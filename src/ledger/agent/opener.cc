@@ -68,8 +68,9 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
   offer.set_number(record_.number);
   *offer.mutable_ending() = record_.ending;
   offer.set_folder_id(record_.folder_id);
-  offer.mutable_once_listed()->Assign(record_.once_listed.begin(), record_.once_listed.end());
+  Names once_listed = record_.once_listed;
   for (const Proposal& each : record_.promises) {
+    once_listed.insert(each.others.begin(), each.others.end());
     wire::Promise& promise = *offer.add_promises();
     promise.set_number(each.number);
     for (const auto& [host, rack] : each.witnesses) {
@@ -77,8 +78,10 @@ wire::Offer Opener::offer(std::optional<size_t> whole_disk) const {
       witness.set_name(host);
       witness.set_rack(rack);
       promise.add_folder_ids(each.folder_ids.contains(host) ? each.folder_ids.at(host) : 0);
+      promise.add_mark_series(each.mark_series.contains(host) ? each.mark_series.at(host) : 0);
     }
   }
+  offer.mutable_once_listed()->Assign(once_listed.begin(), once_listed.end());
   return offer;
 }
 
@@ -97,7 +100,8 @@ void Opener::promise(const Proposal& proposal) {
   if (proposal.witnesses.contains(self_.host)) {
     // A later promise to the same witnesses raises every doubt that an earlier one does.
     std::erase_if(promising.promises, [&](const Proposal& each) {
-      return each.witnesses == proposal.witnesses && each.folder_ids == proposal.folder_ids;
+      return each.witnesses == proposal.witnesses && each.folder_ids == proposal.folder_ids &&
+             each.others == proposal.others;
     });
     promising.promises.push_back(proposal);
   }
@@ -169,6 +173,10 @@ Task<std::optional<Proposal>> Opener::propose(wire::LedgerRecord record) {
   for (const wire::Machine& each : record.commit_machines()) {
     proposal.witnesses[each.name()] = each.rack();
     proposal.folder_ids[each.name()] = offers_.at(each.name()).offer.folder_id();
+    proposal.mark_series[each.name()] = offers_.at(each.name()).offer.mark_series();
+  }
+  for (const std::string& host : record.listed_hosts()) {
+    if (!proposal.witnesses.contains(host)) proposal.others.insert(host);
   }
   const uint64_t own_offer = offers_.at(self_.host).offer_id;
   self_.proposal = proposal;

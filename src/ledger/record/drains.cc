@@ -61,9 +61,7 @@ void keep_if_listed_and_needed(const Record& record, Drain& drain) {
     const Drain* its = find_drain(record, member_identity(record, member).machine());
     member.set_is_leaving(its != nullptr && its->state() != Drain::REFUSED);
   }
-  if (can_be_found(machines_of_members(after), record) &&
-      (listed.size() > 1 || !drain.is_for_good()))
-    return;
+  if (can_be_found(machines_of_members(after), record)) return;
   refuse(drain,
          "too few of the listed hosts would stay: " + advice_to_list(machines_of_members(record)));
 }

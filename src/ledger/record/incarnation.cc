@@ -112,6 +112,7 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   if (!needs_quorums(record)) return copy;
   *copy.mutable_commit_machines() = record.commit_machines();
   *copy.mutable_machines() = machines_of_members(record);
+  *copy.mutable_listed_hosts() = record.listed_hosts();
   *copy.mutable_purpose() = record.purpose();
   copy.set_has_job_committed(record.has_job_committed());
   return copy;

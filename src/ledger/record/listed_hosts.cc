@@ -9,11 +9,15 @@ namespace {
 
 bool are_in_one_rack(const MachineList& machines) { return group_by_rack(machines).size() <= 1; }
 
-/// Those of `hosts` that have ever been in the store's jobs, with their racks.
-MachineList known_among(MachineNames hosts, const wire::LedgerRecord& record) {
-  MachineList machines;
+/// A job does without racks if all listed hosts name the same one. They still fail together.
+MachineList with_ignored_rack(MachineList machines, const wire::LedgerRecord& record) {
+  MachineNames in_it;
   for (const wire::Identity& identity : record.identities()) {
-    if (hosts.erase(identity.machine()) != 0) machines.Add()->set_rack(identity.rack());
+    if (identity.rack() == record.ignored_rack() && !identity.is_rack_a_hint())
+      in_it.insert(identity.machine());
+  }
+  for (wire::Machine& machine : machines) {
+    if (in_it.contains(machine.name())) machine.set_rack(record.ignored_rack());
   }
   return machines;
 }
@@ -37,11 +41,11 @@ MachineNames listed_hosts(const wire::LedgerRecord& record) {
 }
 
 bool can_be_found(const MachineList& machines, const wire::LedgerRecord& record) {
-  const MachineNames listed = listed_hosts(record);
-  const MachineList present = listed_among(machines, listed);
-  if (listed.size() < 2 || present.size() == machines.size()) return true;
-  return present.size() >= 2 && (!are_in_one_rack(present) || are_in_one_rack(machines) ||
-                                 are_in_one_rack(known_among(listed, record)));
+  const MachineList present = listed_among(machines, listed_hosts(record));
+  if (present.size() == machines.size()) return true;
+  // If all machines lie in one rack, its loss leaves no store to find.
+  return present.size() >= 2 && (!are_in_one_rack(with_ignored_rack(present, record)) ||
+                                 are_in_one_rack(with_ignored_rack(machines, record)));
 }
 
 bool can_be_found_without_any(const std::vector<std::vector<int>>& groups,
@@ -64,7 +68,8 @@ void leave_out_added_hosts_that_block(const wire::LedgerRecord& record,
   for (const wire::Member& member : members) out.insert(member_identity(record, member).machine());
   for (const wire::Member& member : members) {
     const std::string& machine = member_identity(record, member).machine();
-    if (member.has_commit() || listed.contains(machine)) out.erase(machine);
+    const bool may_have_copies = member.has_commit() && record.commit_epoch() != 0;
+    if (may_have_copies || listed.contains(machine)) out.erase(machine);
   }
   if (out.empty()) return;
 
@@ -91,7 +96,9 @@ void leave_out_added_hosts_that_block(const wire::LedgerRecord& record,
 }
 
 std::string why_added_host_must_wait(const wire::LedgerRecord& record, const Settings& joiner) {
-  if (listed_hosts(record).contains(joiner.machine) || !why_no_quorum(record).empty()) return "";
+  if (!needs_quorums(record) || listed_hosts(record).contains(joiner.machine) ||
+      !why_no_quorum(record).empty())
+    return "";
   wire::LedgerRecord joined = record;
   wire::Identity& identity = *joined.add_identities();
   identity.set_machine(joiner.machine);
@@ -100,8 +107,8 @@ std::string why_added_host_must_wait(const wire::LedgerRecord& record, const Set
   if (std::ranges::count(machines_of_members(record), joiner.machine, &wire::Machine::name) == 0)
     joined.add_members()->set_worker(joined.identities_size());
   const MachineList machines = machines_of_members(joined);
-  if (can_be_found(machines, record)) return "";
-  return "this host joins once listed hosts are at work in two racks, since " +
+  if (can_be_found(machines, joined)) return "";
+  return "this host joins once listed hosts are at work on two machines, in two racks, since " +
          advice_to_list(machines);
 }
 

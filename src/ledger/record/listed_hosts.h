@@ -11,8 +11,8 @@ namespace epocharray {
 /// Those of --hosts at the ledger's opening, less those that are drained now.
 MachineNames listed_hosts(const wire::LedgerRecord& record);
 
-/// Whether a commit of these machines follows that rule, as far as the list allows. With a single
-/// listed host it always does, since no wait could guard against the loss of that one's disk.
+/// Whether a commit of these machines follows that rule. So a list of one host takes no added one,
+/// and a list of one rack takes none of another rack.
 bool can_be_found(const MachineList& machines, const wire::LedgerRecord& record);
 
 /// Whether that still holds after the loss of any one of `groups`, which are places in `machines`.

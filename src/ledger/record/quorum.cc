@@ -35,8 +35,12 @@ std::string why_too_few_are_listed(const wire::LedgerRecord& record) {
   if (can_be_found(machines, record)) return "";
   MachineNames absent = listed_hosts(record);
   for (const wire::Machine& machine : machines) absent.erase(machine.name());
-  return fmt::format("{} without {} (an empty disk will do there, but {})", kTooFewListedHosts,
-                     fmt::join(absent, ", "), advice_to_list(machines));
+  return fmt::format(
+      "{}{}{} (added hosts work only beside two listed ones in two racks, which may be empty, "
+      "since "
+      "{})",
+      kTooFewListedHosts, absent.empty() ? "" : " without ", fmt::join(absent, ", "),
+      advice_to_list(machines));
 }
 
 struct Attendance {
@@ -130,16 +134,19 @@ bool Quorums::may_open(const Answers& answers) const {
   if (!is_one_rack(absent)) return false;
   // If the absent machines have lost their disks, no other disk has been put back.
   const bool are_all_sound = !absent.empty() && std::ranges::includes(answers.empty, absent);
-  return is_sturdy(answers.witnesses) ||
-         !is_one_rack(among(are_all_sound ? answers.witnesses : answers.marked)) ||
-         (answers.are_complete && (absent.empty() || is_one_rack(answers.empty)));
+  if (is_sturdy(answers.witnesses) ||
+      !is_one_rack(among(are_all_sound ? answers.witnesses : answers.marked)))
+    return true;
+  if (absent.empty()) return answers.are_complete;
+  // Nobody can contradict a lone witness, so only its mark shows that its commit is the last.
+  return answers.are_complete && is_one_rack(answers.empty) && !among(answers.marked).empty();
 }
 
 std::string why_no_quorum(const wire::LedgerRecord& record) {
   if (!needs_quorums(record)) return "";
   if (const MachineList machines = machines_of_members(record); share_one_rack(machines))
     return fmt::format("{}, but only hosts of rack {} are here", kTooFewRacks, machines[0].rack());
-  if (record.commit_machines().empty()) return "";
+  if (record.commit_machines().empty()) return why_too_few_are_listed(record);
   const auto [members, holders, marked] = attendance_of(record);
   const Quorums quorums(record.commit_machines());
   if (!quorums.may_go_on(members, holders, marked))

@@ -111,6 +111,7 @@ DiskSummary in_brief(DiskSummary summary) {
   summary.mutable_ledger()->clear_identities();
   summary.mutable_ledger()->clear_commit_machines();
   summary.mutable_ledger()->clear_machines();
+  summary.mutable_ledger()->clear_listed_hosts();
   summary.mutable_ledger()->clear_drained();
   summary.mutable_ledger()->clear_purpose();
   summary.mutable_ledger()->clear_launches();

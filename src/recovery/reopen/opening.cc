@@ -181,12 +181,15 @@ class Opening {
                                                                                    : strangers;
   }
 
-  /// A machine whose disk is lost may have gone on with any host that was listed then, and a lone
-  /// witness would not know of that.
+  /// The silent hosts that were listed when the base was committed, or since. One of the base's two
+  /// machines may have gone on with any of them, and then have lost its disk, or been put back.
   MachineNames struck_off_hosts(const ReopenPlan& base) const {
     MachineNames hosts;
     for (const wire::Offer* offer : offers_)
       hosts.insert(offer->once_listed().begin(), offer->once_listed().end());
+    for (const std::string& name : names_in_promises(offers_)) hosts.erase(name);
+    const auto& listed_then = disks_[base.leader].ledger().listed_hosts();
+    hosts.insert(listed_then.begin(), listed_then.end());
     hosts = absent_among(hosts, base);
     for (const wire::Offer* offer : offers_) hosts.erase(offer->host());
     return hosts;
@@ -242,8 +245,9 @@ class Opening {
     return hosts;
   }
 
-  /// Every machine of a commit has prepared it, and only one disk may have been put back since.
-  void check_is_no_copy(const ReopenPlan& base, const Quorums& machines) const {
+  /// Every machine of a commit has prepared it. So one that lacks the base has been put back,
+  /// whatever its mark says, and only one may have been.
+  void note_old_disks(const ReopenPlan& base, const Quorums& machines) {
     const DiskSummary& leader = disks_[base.leader];
     if (leader.committed().commit().incarnation() != leader.ledger().incarnation().id()) return;
     MachineNames lacking = answers_.witnesses;
@@ -253,11 +257,33 @@ class Opening {
           !disks_[index].damage().empty())
         lacking.erase(host);
     }
+    for (const std::string& host : lacking) answers_.marked.erase(host);
     if (lacking.size() < 2) return;
     throw DataUnavailable(fmt::format(
         "{} has epoch {}, which the folders on {} should have too, and don't. Either it is from a "
         "copy of the store, or they are old. Put the right folders back",
         leader.name(), base.record.commit_epoch(), fmt::join(lacking, ", ")));
+  }
+
+  /// Takes the mark from each host that has had another one since, by the word of the latest
+  /// ledger, or of an opening that the host does not remember.
+  void note_outdated_marks(const wire::LedgerRecord& record) {
+    std::map<std::string_view, const wire::Offer*> by_host;
+    for (const wire::Offer* offer : offers_) by_host[offer->host()] = offer;
+    const auto compare = [&](const std::string& host, uint32_t series, uint64_t opening) {
+      const auto found = by_host.find(host);
+      if (found != by_host.end() && series != 0 && series != found->second->mark_series() &&
+          opening > found->second->number())
+        answers_.marked.erase(host);
+    };
+    for (const wire::Identity& identity : record.identities())
+      compare(identity.machine(), identity.mark_series(), UINT64_MAX);
+    for (const wire::Offer* offer : offers_) {
+      for (const wire::Promise& promise : offer->promises()) {
+        for (int at = 0; at < std::min(promise.witnesses_size(), promise.mark_series_size()); ++at)
+          compare(promise.witnesses(at).name(), promise.mark_series(at), promise.number());
+      }
+    }
   }
 
   /// Returns whether the present name of some of them is unknown.
@@ -282,8 +308,8 @@ class Opening {
       for (const std::string& name : leader.machines()) machines.Add()->set_name(name);
     }
     std::vector<Quorums> commits = in_doubt(leader);
-    if (!machines.empty())
-      check_is_no_copy(base, commits.emplace_back(quorums_of(machines, leader)));
+    if (!machines.empty()) note_old_disks(base, commits.emplace_back(quorums_of(machines, leader)));
+    note_outdated_marks(base.record);
     const bool lacks_unknown_host = note_absent_machines(commits, plan);
     if (answers_.marked != answers_.witnesses)
       plan.misplaced = hosts_in_the_wrong_place(base.record);
@@ -300,13 +326,23 @@ class Opening {
     if (plan.is_new && terms_.silent_are_empty && may_be_all_there_is(offers_, terms_)) return true;
     // Before its first commit, and in version 0.1, a job needs no quorum to go on.
     if (!has_list && !answers_.are_complete) return false;
-    const auto allows_it = [this](const Quorums& of) { return of.may_open(answers_); };
-    if (!std::ranges::all_of(commits, allows_it)) return false;
-    MachineNames struck_off = struck_off_hosts(base);
-    answers_.are_complete &= plan.empty.empty() || struck_off.empty();
-    if (std::ranges::all_of(commits, allows_it)) return true;
-    plan.silent.merge(struck_off);
-    return false;
+    return allow_opening(commits, base, plan);
+  }
+
+  /// If the rules ask for every listed host's answer, that includes the hosts that were struck off.
+  /// This adds them to those that `plan` misses.
+  bool allow_opening(const std::vector<Quorums>& commits, const ReopenPlan& base,
+                     OpeningPlan& plan) const {
+    const auto are_enough = [&](bool are_complete) {
+      Quorums::Answers answers = answers_;
+      answers.are_complete = are_complete;
+      return std::ranges::all_of(commits, [&](const Quorums& of) { return of.may_open(answers); });
+    };
+    if (are_enough(false)) return true;
+    if (!answers_.are_complete) return false;
+    if (!plan.empty.empty() || answers_.marked != answers_.witnesses)
+      plan.silent = struck_off_hosts(base);
+    return plan.silent.empty() && are_enough(true);
   }
 
   /// A witness has locked its workers' folders, so no process there can have a lease.

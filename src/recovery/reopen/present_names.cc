@@ -30,6 +30,17 @@ std::optional<std::string> own_name_in(uint64_t opening, const wire::Offer& offe
 
 }  // namespace
 
+MachineNames names_in_promises(std::span<const wire::Offer* const> offers) {
+  MachineNames names;
+  for (const wire::Offer* offer : offers) {
+    for (const wire::Promise& promise : offer->promises()) {
+      if (auto own = names_by_folder(promise).extract(offer->folder_id()))
+        names.insert(own.mapped());
+    }
+  }
+  return names;
+}
+
 PresentNames::PresentNames(std::span<const wire::Offer* const> offers, const wire::Promise& then) {
   for (const wire::Machine& machine : then.witnesses()) unmatched_.insert(machine.name());
   const std::map<uint64_t, std::string> listed = names_by_folder(then);

@@ -10,6 +10,9 @@
 
 namespace epocharray {
 
+/// The names under which these hosts have promised themselves to openings.
+MachineNames names_in_promises(std::span<const wire::Offer* const> offers);
+
 class PresentNames {
  public:
   /// For the witnesses of that promise. Its `folder_ids` may be missing, so any list of machines

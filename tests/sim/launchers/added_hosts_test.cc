@@ -80,8 +80,101 @@ TEST(AddedHosts, NoCommitIsLostAndNoSecondStoreBegins) {
   EXPECT_GT(harmed_disks, 2 * kSeeds) << "the jobs must commit between the faults";
 }
 
-/// The same, but the hosts may lie in racks, be drained, and all get other names. A whole rack may
-/// lose its disks where there are three. Whenever all hosts are up and sound, the job must commit.
+/// Hosts a and b are in every list. Each launcher lists any others besides, and so a host may be
+/// struck off without a drain. A disk is harmed only once both have taken part in a commit.
+class ChangingLists {
+ public:
+  explicit ChangingLists(uint64_t seed) : world_(seed), hosts_(world_, 4, /*verbose=*/false) {}
+
+  std::string run() {
+    for (int step = 0; step < 16 && hosts_.breach().empty(); ++step) {
+      for (const std::string& host : hosts_.names()) {
+        if (random_.percent(host <= "b" ? 90 : 40)) hosts_.launch(host, {.listed = any_list()});
+      }
+      const Duration since = world_.now();
+      world_.run_until([&] { return hosts_.store(0).commit_began > since; }, 30s);
+      is_mended_ |= hosts_.store(0).commit_began > since && is_in_commit("a") && is_in_commit("b");
+      for (const std::string& host : hosts_.names()) {
+        if (random_.percent(host <= "b" ? 30 : 50)) hosts_.stop_launcher(host);
+      }
+      if (is_mended_ && random_.percent(40)) harm(random_.percent(50) ? "a" : "b");
+    }
+    return hosts_.breach();
+  }
+
+  int harmed_disks = 0;
+
+ private:
+  std::vector<std::string> any_list() {
+    std::vector<std::string> listed = hosts_.names();
+    std::erase_if(listed,
+                  [&](const std::string& host) { return host > "b" && random_.percent(60); });
+    return listed;
+  }
+  bool is_in_commit(const std::string& host) const {
+    return Quorums(hosts_.store(0).record.commit_machines()).contains(host);
+  }
+  void harm(const std::string& host) {
+    hosts_.crash(host);
+    Folder& folder = hosts_.at(host).folders[0];
+    const Folder backup = std::exchange(backups_[host], folder);
+    folder = random_.percent(50) ? backup : Folder();
+    for (const char* added : {"c", "d"}) hosts_.crash(added);
+    is_mended_ = false;
+    ++harmed_disks;
+  }
+
+  World world_;
+  Random& random_ = world_.random();
+  Hosts hosts_;
+  std::map<std::string, Folder> backups_;
+  bool is_mended_ = false;
+};
+
+TEST(AddedHosts, NorIfEachLauncherHasAListOfItsOwn) {
+  constexpr int kSeeds = 100;
+  int harmed_disks = 0;
+  for (int seed = 1; seed <= kSeeds; ++seed) {
+    ChangingLists job(seed);
+    EXPECT_EQ(job.run(), "") << "seed " << seed;
+    harmed_disks += job.harmed_disks;
+  }
+  EXPECT_GT(harmed_disks, kSeeds) << "the jobs must commit between the faults";
+}
+
+TEST(AddedHosts, AHostThatOnlyTheLostMachineListedIsAwaited) {
+  for (const bool has_caught_up : {true, false}) {
+    World world(1);
+    Hosts hosts(world, 3, /*verbose=*/false);
+    const auto goes_on = [&] {
+      const Duration since = world.now();
+      return world.run_until([&] { return hosts.store(0).commit_began > since; }, 60s);
+    };
+    const LaunchOptions two{.listed = {"a", "b"}}, three{.listed = hosts.names()};
+    for (const std::string& host : two.listed) hosts.launch(host, two);
+    ASSERT_TRUE(goes_on());
+    for (const std::string& host : two.listed) hosts.stop_launcher(host);
+
+    hosts.launch("a", three);
+    hosts.launch("b", {.listed = two.listed, .is_mistyped = !has_caught_up});
+    ASSERT_EQ(goes_on(), has_caught_up);
+    hosts.stop_launcher("b");
+    hosts.launch("c", three);
+    ASSERT_TRUE(goes_on());
+
+    for (const char* host : {"a", "c"}) hosts.stop_launcher(host);
+    hosts.at("a").folders = {};
+    for (const std::string& host : two.listed) hosts.launch(host, two);
+    EXPECT_FALSE(goes_on());
+    hosts.launch("c", two);
+    EXPECT_TRUE(goes_on());
+    EXPECT_EQ(hosts.breach(), "") << has_caught_up;
+  }
+}
+
+/// As OneCommand, but the hosts may lie in racks, be drained, and all get other names. A whole rack
+/// may lose its disks where there are three. Whenever all hosts are up and sound, the job must
+/// commit.
 class ChangingSite {
  public:
   explicit ChangingSite(uint64_t seed) : world_(seed), hosts_(world_, 12, /*verbose=*/false) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/record/quorum.h"
 #include "sim/launchers/sim_hosts.h"
 
 namespace epocharray::sim {
@@ -788,9 +789,28 @@ class Faults {
 
   void goes_on() {
     const Duration since = world_.now();
-    if (!world_.run_until([&] { return store().commit_began > since; }, kTimeout)) {
-      hosts_.report("the job does not go on");
-    }
+    const auto has_committed = [&] { return store().commit_began > since; };
+    if (world_.run_until(has_committed, kTimeout)) return;
+    if (!list_added_hosts_if_asked() || !world_.run_until(has_committed, kTimeout))
+      hosts_.report(fmt::format("the job does not go on [{}]", store().obstacle));
+  }
+
+  /// A launcher that has run since the list had two hosts may open the store with that list. The
+  /// job then waits for the second of those, and asks to be started with the longer list.
+  bool list_added_hosts_if_asked() {
+    Names running = machines_;
+    std::erase_if(running, [this](const std::string& host) {
+      return !hosts_.is_working(host) || hosts_.at(host).is_paused;
+    });
+    const auto has_shorter_list = [this](const std::string& host) {
+      return hosts_.at(host).listed.size() < options_.listed.size();
+    };
+    if (!store().obstacle.starts_with(kTooFewListedHosts) ||
+        std::ranges::none_of(running, has_shorter_list))
+      return false;
+    for (const std::string& host : running) hosts_.stop_launcher(host);
+    launch(running, 1s);
+    return true;
   }
 
   /// The ledger has as many healthy voters as the machines allow, and no others.
@@ -800,39 +820,55 @@ class Faults {
     return healthy >= wanted && healthy == voters().size();
   }
 
-  /// A job of two machines may have moved to any listed host, with a disk that has forgotten that.
-  /// So an opening may then wait for the hosts that are lost for good, until they are not listed.
-  void strike_off_lost_hosts_if_needed() {
-    const auto is_of_two = [this](const std::string& host) {
-      const wire::LedgerCopy& copy = folder(host).disk.ledger();
-      const auto has_two_witnesses = [](const Proposal& each) {
-        return each.witnesses.size() == 2;
-      };
-      return copy.machines_size() == 2 || copy.commit_machines_size() == 2 ||
-             std::ranges::any_of(folder(host).record.promises, has_two_witnesses);
+  /// The other machine of each two-machine commit or opening that the host has a part in.
+  Names partners_of(const std::string& host) {
+    Names partners;
+    const wire::LedgerCopy& copy = folder(host).disk.ledger();
+    for (const auto* machines : {&copy.machines(), &copy.commit_machines()}) {
+      if (machines->size() != 2) continue;
+      for (const wire::Machine& machine : *machines) partners.push_back(machine.name());
+    }
+    for (const Proposal& promise : folder(host).record.promises) {
+      if (promise.witnesses.size() != 2) continue;
+      for (const auto& [witness, rack] : promise.witnesses) partners.push_back(witness);
+    }
+    std::erase(partners, host);
+    return partners;
+  }
+
+  /// Whether the host may be the only one left of such a pair, and may have been put back.
+  bool is_lone_and_unmarked(const std::string& host) {
+    const auto is_empty = [this](const std::string& each) {
+      return folder(each).disk.store() == 0;
     };
-    if (machines_ == hosts_.names() || std::ranges::none_of(machines_, is_of_two)) return;
+    return !hosts_.is_marked(host) && std::ranges::any_of(partners_of(host), is_empty);
+  }
+
+  /// A job of two machines may have moved to any listed host, with a disk that has forgotten that.
+  /// So an opening may then need the operator's word: if one of the two is empty and the other
+  /// unmarked, or if listed hosts are lost for good. To strike those off the list is not enough.
+  void vouch_for_a_job_of_two_if_needed() {
+    const auto is_of_two = [this](const std::string& host) { return !partners_of(host).empty(); };
+    const auto is_lone = std::bind_front(&Faults::is_lone_and_unmarked, this);
+    if (std::ranges::none_of(machines_, is_of_two)) return;
+    if (machines_ == hosts_.names() && std::ranges::none_of(machines_, is_lone)) return;
     const Duration since = world_.now();
-    if (world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2)) return;
+    const auto has_committed = [&] { return store().commit_began > since; };
+    if (world_.run_until(has_committed, kTimeout / 2)) return;
+    if (std::ranges::any_of(machines_, is_lone)) return rebuild_after_a_blackout();
+    if (machines_ == hosts_.names()) return;
     const bool has_added_host = std::ranges::any_of(machines_, [this](const std::string& host) {
       return !store().listed_hosts.contains(host);
     });
-    crash(machines_);
     // An added host replaces one of a commit's two machines only at the operator's word.
-    if (has_added_host && store().machines == 2) return launch_to_rebuild();
+    if (has_added_host && store().machines == 2) return rebuild_after_a_blackout();
+    for (const std::string& host : machines_) hosts_.stop_launcher(host);
     options_.listed = machines_;
     launch(machines_, 1s);
-    // Beside a lost disk, the launchers ask for the operator's word that those hosts are gone.
-    const auto is_empty = [this](const std::string& host) {
-      return folder(host).disk.store() == 0;
-    };
-    if (std::ranges::none_of(machines_, is_empty) ||
-        world_.run_until([&] { return store().commit_began > since; }, kTimeout / 2))
-      return;
+    if (world_.run_until(has_committed, kTimeout / 2)) return;
     if (!is_only_waiting_for_lost_hosts())
       return hosts_.report("the store stays shut, but not for the hosts that were struck off");
-    crash(machines_);
-    launch_to_rebuild();
+    rebuild_after_a_blackout();
   }
 
   bool is_only_waiting_for_lost_hosts() {
@@ -848,7 +884,7 @@ class Faults {
   void become_whole() {
     hosts_.heal();
     launch(machines_, 1s);
-    strike_off_lost_hosts_if_needed();
+    vouch_for_a_job_of_two_if_needed();
     const auto is_whole = [&] {
       return has_all_voters() && std::ranges::all_of(machines_, [this](const std::string& host) {
                return hosts_.is_working(host);

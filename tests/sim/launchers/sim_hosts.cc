@@ -186,6 +186,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
   ~Launcher() override { hosts_.etcd().stop(host_.name); }
 
   bool is_working() const { return has_workers_ && !job_is_over_; }
+  bool is_marked() const { return is_intact_; }
   void end_job() { job_is_over_ = true; }
   bool try_to_leave() {
     agent_->set_leaving(true);
@@ -453,7 +454,9 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
       member.set_is_marked(other->is_intact_ || other->agent_->remembers_opening());
       member.set_has_opening(other->agent_->has_opening());
     }
-    if (record.members_size() < 2 || !why_no_quorum(record).empty()) return false;
+    if (record.members_size() < 2) return false;
+    const std::string& obstacle = hosts_.stores_.at(store_).obstacle = why_no_quorum(record);
+    if (!obstacle.empty()) return false;
     record.set_generation(next_generation(record));
     const CommitId next{
         record.incarnation().id(),
@@ -595,6 +598,7 @@ void Hosts::launch(const std::string& name, const LaunchOptions& options) {
                         options.rebuild ? " to rebuild it" : ""));
   host.error.clear();
   host.awaited.clear();
+  host.listed = options.listed;
   host.loop = &world_.new_loop();
   host.launcher = std::make_unique<Launcher>(*this, host, options);
 }
@@ -667,6 +671,10 @@ bool Hosts::reaches(const std::string& from, const std::string& to) const {
 
 bool Hosts::is_working(const std::string& name) {
   return at(name).launcher && at(name).launcher->is_working();
+}
+
+bool Hosts::is_marked(const std::string& name) {
+  return at(name).launcher && at(name).launcher->is_marked();
 }
 
 std::vector<std::string> Hosts::voters(int store) {

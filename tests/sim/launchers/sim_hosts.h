@@ -37,6 +37,8 @@ struct Host {
   std::string error;
   /// The hosts that its last launcher has said an opening waits for, as in "a, b".
   std::string awaited;
+  /// The --hosts of its last launcher.
+  std::vector<std::string> listed;
 };
 
 struct LaunchOptions {
@@ -77,6 +79,8 @@ class Hosts {
   void heal_cuts();
 
   bool is_working(const std::string& host);
+  /// Whether its launcher runs, and can show that its disk has not been put back.
+  bool is_marked(const std::string& host);
   /// As etcd's leader has them, if there is one: the voters, the leader first.
   std::vector<std::string> voters(int store);
   /// Those of them that run, and follow that leader.
@@ -94,6 +98,8 @@ class Hosts {
     size_t machines = 0;
     /// The hosts that all launchers had listed when that commit's ledger was opened.
     std::set<std::string> listed_hosts;
+    /// Why the latest view change could not go on. Empty if it could.
+    std::string obstacle;
     std::set<uint64_t> ledgers;
     wire::LedgerRecord record;  ///< As that commit has left it.
   };

@@ -44,11 +44,38 @@ TEST(ListedHosts, ADrainLeavesListedHostsThatNoOneFailureTakes) {
     bool may_drain_a;
   } cases[] = {{"a b c x", "abc", true},  {"a b x y", "ab", false}, {"a x y", "a", false},
                {"a b x y", "abc", false}, {"a bc x", "abc", false}, {"a bcx", "abc", false},
-               {"abc x y", "abc", true},  {"ab c x", "abc", true},  {"a b c", "bc", true}};
+               {"abc x y", "abc", false}, {"ab c x", "abc", true},  {"a b c", "bc", true}};
   for (const auto& each : cases) {
     wire::LedgerRecord record = job_on(each.racks, each.listed);
     EXPECT_EQ(may_drain(record, "a"), each.may_drain_a) << each.racks << " / " << each.listed;
   }
+}
+
+TEST(ListedHosts, AHostIsAddedOnlyBesideListedOnesThatNoOneFailureTakes) {
+  const struct {
+    const char *racks, *listed, *rack_of_joiner;
+    bool may_join;
+  } cases[] = {{"a", "a", "0", false},   {"a", "a", "", false},     {"ab", "ab", "0", true},
+               {"ab", "ab", "1", false}, {"abc", "abc", "", false}, {"a b", "ab", "2", true}};
+  for (const auto& each : cases) {
+    wire::LedgerRecord record = job_on(each.racks, each.listed);
+    const Settings joiner{.machine = "x", .rack = each.rack_of_joiner};
+    EXPECT_EQ(why_added_host_must_wait(record, joiner), "") << "pretend machines have no list";
+    record.mutable_incarnation()->set_number(1);
+    if (std::string_view(each.racks) == each.listed) record.set_ignored_rack("0");  // As judged.
+    EXPECT_EQ(why_added_host_must_wait(record, joiner).empty(), each.may_join)
+        << each.racks << " / " << each.rack_of_joiner;
+  }
+}
+
+TEST(ListedHosts, AnAddedHostThatWouldBlockANewStoreIsLeftOut) {
+  wire::LedgerRecord record = job_on("a x", "a");
+  record.mutable_incarnation()->set_number(1);
+  std::vector<wire::Member> members(record.members().begin(), record.members().end());
+  for (wire::Member& member : members) member.set_has_commit(true);  // As any empty disk has.
+  leave_out_added_hosts_that_block(record, members);
+  ASSERT_EQ(members.size(), 1);
+  EXPECT_EQ(member_identity(record, members[0]).machine(), "a");
 }
 
 TEST(ListedHosts, TheLatestDrainGivesWayToALoss) {

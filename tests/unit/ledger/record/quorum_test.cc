@@ -61,7 +61,8 @@ TEST(Quorums, WhoMayOpen) {
   } kCases[] = {
       {"a", "a", "", "", true, true},
       {"a b", "ab", "", "", true, true},
-      {"a b", "a", "", "b", true, true},
+      {"a b", "a", "a", "b", true, true},
+      {"a b", "a", "", "b", true, false},  // The only witness may have been put back.
       {"a b", "a", "a", "", false, false},
       {"a b", "a", "a", "bc", true, false},  // The job may have moved to b and c.
       {"a b", "ab", "a", "", false, false},
@@ -113,8 +114,7 @@ TEST(Quorums, AMachineIsLeftOutOnlyIfItKnowsOfTwoThatGoOn) {
   EXPECT_TRUE(goes_on("ab", "ac"));
   EXPECT_FALSE(goes_on("xy", "xc")) << "x and y need not list c";
   EXPECT_TRUE(goes_on("ab", "abx"));
-  EXPECT_TRUE(goes_on("abx", "ax", "a"));
-  EXPECT_TRUE(goes_on("a", "ax", "a"));
+  EXPECT_FALSE(goes_on("xy", "xbc")) << "x and y need not list b and c";
   EXPECT_FALSE(goes_on("ax", "xy", "a"));
 }
 
@@ -122,6 +122,10 @@ TEST(Quorums, AddedHostsGoOnOnlyBesideTwoListedOnes) {
   EXPECT_FALSE(goes_on("abx", "ax"));
   EXPECT_FALSE(goes_on("a", "ax"));
   EXPECT_FALSE(goes_on("xyz", "xyz"));
+  EXPECT_FALSE(goes_on("abx", "ax", "a"));
+  EXPECT_FALSE(goes_on("a", "ax", "a"));
+  EXPECT_FALSE(goes_on("", "ax")) << "nor may they make a store's first commit";
+  EXPECT_TRUE(goes_on("", "abx"));
   EXPECT_TRUE(goes_on("abx", "acx"));
   EXPECT_TRUE(goes_on("xyz", "abxyz"));
 }

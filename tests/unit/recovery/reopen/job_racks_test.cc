@@ -48,6 +48,8 @@ class JobRacks : public testing::Test {
     ran_in(racks);
     wire::LedgerRecord record = open(racks).record.value();
     record.mutable_incarnation()->set_number(1);
+    for (size_t host = 0; host < racks.size(); ++host)
+      record.add_listed_hosts(std::to_string(host));
     for (int host = 0; host < members; ++host) record.add_members()->set_worker(host + 1);
     return record;
   }

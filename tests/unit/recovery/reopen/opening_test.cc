@@ -96,6 +96,7 @@ TEST_F(Opening, SoMustTheMachinesOfAPreparedCommit) {
 
 TEST_F(Opening, TwoDisksMayBeLostOnlyIfACommitLiesBetweenThem) {
   record("c", 5, "bc");
+  offers_['c'].set_is_marked(true);
   EXPECT_FALSE(plan("abc", "abc").record);
   terms_.empty_since["a"] = {1, 5};
   EXPECT_FALSE(plan("abc", "abc").record);
@@ -105,6 +106,7 @@ TEST_F(Opening, TwoDisksMayBeLostOnlyIfACommitLiesBetweenThem) {
 
 TEST_F(Opening, AnEmptyHostIsExcusedOnlyByTheBasesOwnLedger) {
   record("c", 5, "bc");
+  offers_['c'].set_is_marked(true);
   offers_['c'].mutable_disks(0)->mutable_ledger()->mutable_incarnation()->set_number(2);
   terms_.empty_since["a"] = {1, 4};
   EXPECT_FALSE(plan("abc", "abc").record);
@@ -242,17 +244,72 @@ TEST_F(Opening, AStoreThatHasASuccessorWaitsEvenForItsOwnHosts) {
   EXPECT_TRUE(plan("abc", "abcd").record);
 }
 
+TEST_F(Opening, ALoneWitnessNeedsItsMarkOrTheOperatorsWord) {
+  record("a", 5, "ab");
+  EXPECT_FALSE(plan("ab", "ab").record);
+  EXPECT_THAT(plan("ab", "ab").empty, ElementsAre("b"));
+  terms_.unlisted_are_gone = true;
+  EXPECT_TRUE(plan("ab", "ab").record);
+  terms_.unlisted_are_gone = false;
+  offers_['a'].set_is_marked(true);
+  EXPECT_TRUE(plan("ab", "ab").record);
+}
+
 TEST_F(Opening, ALoneWitnessWaitsForAHostThatWasStruckOffWithoutADrain) {
   record("a", 5, "ab");
   offers_['a'].add_once_listed("c");
-  EXPECT_FALSE(plan("ab", "ab").record);
-  EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("c"));
+  for (const bool is_marked : {false, true}) {
+    offers_['a'].set_is_marked(is_marked);
+    EXPECT_FALSE(plan("ab", "ab").record);
+    EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("c"));
+  }
   offers_['a'].mutable_disks(0)->mutable_ledger()->add_drained("c");
   EXPECT_TRUE(plan("ab", "ab").record);
+}
+
+TEST_F(Opening, SoDoTwoWitnessesUnlessBothAreMarked) {
   record("ab", 5, "ab");
+  offers_['a'].add_once_listed("c");
+  offers_['a'].set_is_marked(true);
+  EXPECT_FALSE(plan("ab", "ab").record) << "b may have gone on with c, and been put back";
+  EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("c"));
+  offers_['b'].set_is_marked(true);
   EXPECT_TRUE(plan("ab", "ab").record);
-  record("ab", 5, "abd");
+  offers_.clear();
+  record("abd", 5, "abd");
+  offers_['a'].add_once_listed("c");
   EXPECT_TRUE(plan("abd", "abd").record);
+}
+
+TEST_F(Opening, AHostThatOnlyTheLedgerListedIsAwaitedToo) {
+  record("a", 5, "ab");
+  offers_['a'].set_is_marked(true);
+  offers_['a'].mutable_disks(0)->mutable_ledger()->add_listed_hosts("c");
+  EXPECT_FALSE(plan("ab", "ab").record);
+  EXPECT_THAT(plan("ab", "ab").silent, ElementsAre("c"));
+}
+
+TEST_F(Opening, AHostsOwnFormerNameIsNotAwaited) {
+  record("ab", 5, "ab");
+  for (const char host : {'a', 'b'}) {
+    offers_[host].set_folder_id(host);
+    wire::Promise& promise = *offers_[host].add_promises();
+    promise.set_number(2);
+    for (const char witness : {'a', 'b'}) {
+      offers_[host].add_once_listed(witness + std::string(".mistyped"));
+      promise.add_witnesses()->set_name(witness + std::string(".mistyped"));
+      promise.add_folder_ids(witness);
+    }
+  }
+  EXPECT_TRUE(plan("ab", "ab").record);
+}
+
+TEST_F(Opening, NoMarkCountsOnADiskThatLacksACommitWhichItHasPrepared) {
+  record("ab", 5, "abc");
+  for (auto& [host, offer] : offers_) offer.set_is_marked(true);
+  EXPECT_TRUE(plan("ab", "abc").record);
+  record("a", 2, "abc");
+  EXPECT_FALSE(plan("ab", "abc").record) << "a may have gone on with c";
 }
 
 TEST_F(Opening, OneDiskMayBeOldButNotTwo) {

@@ -1,0 +1,16 @@
+# Two fresh copies of a store could be mixed
+
+**How it showed.** Each of two hosts had only one copy, under another name than the other's. A job ran on both, and left neither as it was.
+
+**Cause.** A host [looked for the other's copy](mix-of-copies-at-two-depths-spoils-both.md) on its own disk, and took no evidence for agreement.
+
+**Fix.** That search is deleted. Each folder notes where it last joined a job, so its launcher knows what has changed in its path, such as `store` to `trial`. A folder that has moved joins only hosts whose paths have changed alike, or not at all.
+A copy remembers its change, for hosts that have missed its first job. `--rebuild-ledger` overrides the refusal.
+
+**Other ways.** To ask for one real path on all hosts is simpler. But it refuses every copy or move of a store whose `--dir` has the host's name in it, also one that is unpacked from a backup.
+
+**What it can't tell.** A host that has also got another name has no path to compare.
+
+**Test.** `a_mix_of_two_copies_is_refused_if_no_host_has_both` and `a_fresh_copy_does_not_join_a_later_job_of_another` in tests/cluster/test_other_stores.py.
+
+**Cost.** Hosts that move their folders to unlike places at the same time need `--rebuild-ledger` once.

@@ -9,8 +9,10 @@ A copy remembers its change, for hosts that have missed its first job. `--rebuil
 
 **Other ways.** To ask for one real path on all hosts is simpler. But it refuses every copy or move of a store whose `--dir` has the host's name in it, also one that is unpacked from a backup.
 
-**What it can't tell.** A host that has also got another name has no path to compare.
+My first form kept an exemption for hosts that have got other names, and so still mixed their copies.
 
-**Test.** `a_mix_of_two_copies_is_refused_if_no_host_has_both` and `a_fresh_copy_does_not_join_a_later_job_of_another` in tests/cluster/test_other_stores.py.
+**What it can't tell.** If each host has a `--dir` of its own, a folder that has changed hosts has changed its path too. Unless its original is still there, it then passes for any copy.
+
+**Test.** `a_mix_of_two_copies_is_refused_if_no_host_has_both`, `a_mix_is_refused_on_hosts_that_have_got_other_names` and `a_fresh_copy_does_not_join_a_later_job_of_another` in tests/cluster/test_other_stores.py.
 
 **Cost.** Hosts that move their folders to unlike places at the same time need `--rebuild-ledger` once.

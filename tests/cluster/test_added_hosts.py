@@ -111,7 +111,8 @@ def test_a_list_of_one_rack_takes_added_hosts_only_of_that_rack(make_hosts, fold
     job.launch(*LISTED, among=LISTED, options=("--rack", "a"))
     job.goes_on()
     for host, rack in (2, "a"), (3, "b"):
-        job.launch(host, among=LISTED, options=("--rack", rack, "--host", job.hosts.addresses[host]))
+        options = "--rack", rack, "--host", job.hosts.addresses[host]
+        job.launch(host, among=LISTED, options=options)
     job.goes_on(0, 1, 2)
     assert is_kept_out(job, 3, 0, 1, 2)
 

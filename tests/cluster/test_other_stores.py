@@ -33,6 +33,13 @@ def put_back(hosts, host, snapshot):
     copy_folder(snapshot, hosts.folder(host))
 
 
+def rename(hosts):
+    for host in range(len(hosts.addresses)):
+        hosts.addresses[host] = f"10.42.7.{host + 1}"
+        subprocess.run([*hosts.wrapper(host), "ip", "address", "add", f"{hosts.addresses[host]}/16",
+                        "dev", "eth0"], check=True)
+
+
 def launch_elsewhere(start, hosts, among, *arguments, only=None):
     """Another job of the same user, with the same secret and port, and a --dir of its own."""
     return {host: start("run", "--hosts", ",".join(hosts.addresses[each] for each in among),
@@ -272,6 +279,31 @@ def test_a_mix_of_two_copies_is_refused_if_no_host_has_both(make_hosts, folder, 
     passes(stores.launch("copy", [0], expect=2) | stores.launch("second", [1], expect=2))
 
 
+@pytest.mark.parametrize("other", ["second", "store"])
+def test_a_mix_is_refused_on_hosts_that_have_got_other_names(make_hosts, folder, other):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    copy_folder(stores.path("store", 1), stores.path("second", 1))
+    rename(stores.hosts)
+    mixed = (stores.launch("copy", [0], *IMPATIENT, expect=1, write=2)
+             | stores.launch(other, [1], *IMPATIENT, expect=1, write=2))
+    assert all(launcher.wait(60) == 1 for launcher in mixed.values())
+    assert "Give every host the" in mixed[0].cause
+    passes(stores.launch("copy", stores.all, expect=1))
+
+
+def test_so_is_one_without_the_original_if_all_hosts_had_one_dir(make_hosts, folder):
+    hosts, shared = make_hosts(2), "--shared-disk"
+    hosts.folder = lambda host: folder / "store"
+    passes(launch(hosts, [0, 1], shared, write=1))
+    for name in "first", "second":
+        copy_folder(folder / "store", folder / name)
+    shutil.rmtree(folder / "store")
+    rename(hosts)
+    hosts.folder = lambda host: folder / ("first", "second")[host]
+    for launcher in launch(hosts, [0, 1], shared, *IMPATIENT, expect=1, write=2).values():
+        assert launcher.wait(60) == 1 and "Give every host the same copy" in launcher.cause
+
+
 def test_a_fresh_copy_does_not_join_a_later_job_of_another(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(4), folder)
     stores.path("copy", 3).rename(stores.path("second", 3))
@@ -291,7 +323,8 @@ def test_a_mix_of_two_copies_is_still_named_once_the_other_host_has_gone(make_ho
     left.wait_for_output("Give every host the same copy")
     stores.hosts.crash(1)
     assert left.wait(60) == 1
-    assert "Give every host the same copy" in left.cause and "waits for the launchers" not in left.cause
+    assert "Give every host the same copy" in left.cause
+    assert "waits for the launchers" not in left.cause
 
 
 def test_one_hosts_folder_may_be_moved_by_a_copy_and_a_removal(make_hosts, folder):
@@ -423,10 +456,7 @@ def test_a_start_under_other_names_whose_program_never_joins_changes_nothing(mak
     hosts = make_hosts(3)
     passes(launch(hosts, range(3), write=1))
     first_names = list(hosts.addresses)
-    for host in range(3):
-        hosts.addresses[host] = f"10.42.7.{host + 1}"
-        subprocess.run([*hosts.wrapper(host), "ip", "address", "add", f"{hosts.addresses[host]}/16",
-                        "dev", "eth0"], check=True)
+    rename(hosts)
     assert all(launcher.wait(90) == 1 for launcher in hosts.launch_all("--", "false").values())
     hosts.addresses[:] = first_names
     passes(launch(hosts, range(3), expect=1))

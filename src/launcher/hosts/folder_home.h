@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "ledger/agent/job_identity.h"
+
 namespace epocharray {
 
 class FolderHome {
@@ -20,20 +22,21 @@ class FolderHome {
   /// False if the folder may be either: it has no note, or the folder of its note is gone.
   bool is_sure() const { return is_sure_; }
 
-  /// A digest of what has changed in the folder's path since it last joined a job, such as "store"
-  /// to "trial". If nothing has, that of the change by which it was copied, or 0.
-  uint64_t path_change() const { return new_change_ != 0 ? new_change_ : copying_change_; }
+  /// Since the folder last joined a job. If nothing has changed, the change by which it was copied.
+  PathChange path_change() const;
   /// Whether the folder has left its home, but not by the way that another host's has taken. Fresh
   /// copies have the same bytes, so only that tells them apart.
-  bool has_gone_elsewhere(uint64_t others_change) const;
+  bool has_gone_elsewhere(PathChange other) const;
 
   /// Durably notes that the folder joins a job on that copy. Throws std::system_error.
   void settle(uint32_t copyings, uint64_t copy_id);
 
  private:
   const std::filesystem::path folder_;
-  uint64_t new_change_ = 0;
-  uint64_t copying_change_ = 0;
+  uint32_t former_dir_ = 0;
+  uint32_t new_change_ = 0;
+  uint32_t copying_change_ = 0;
+  bool has_changed_hosts_ = false;
   uint32_t copyings_ = 0;
   uint64_t copy_id_ = 0;
   bool is_sure_ = false;

@@ -13,6 +13,7 @@
 
 namespace epocharray {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathChange, from, change)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, path_change, common_start,
                                    common_ending, has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,

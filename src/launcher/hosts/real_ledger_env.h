@@ -38,9 +38,9 @@ class RealLedgerEnv final : public LedgerEnv {
   HostRecord load() override { return folder_.load(); }
   void save(const HostRecord& record) override { folder_.save(record); }
   wire::Offer examine_disks() override { return folder_.examine_disks(); }
-  uint64_t path_change() const override { return folder_.home().path_change(); }
-  bool has_gone_elsewhere(uint64_t others_change) const override {
-    return folder_.home().has_gone_elsewhere(others_change);
+  PathChange path_change() const override { return folder_.home().path_change(); }
+  bool has_gone_elsewhere(PathChange other) const override {
+    return folder_.home().has_gone_elsewhere(other);
   }
   bool are_disks_superseded() override { return folder_.are_disks_superseded(); }
   void set_disks_aside() override { folder_.set_disks_aside(); }

@@ -7,13 +7,20 @@
 
 namespace epocharray {
 
+/// Digests of a folder's former --dir, and of what has changed in that path, such as "store" to
+/// "trial". The second is 0 if nothing has.
+struct PathChange {
+  uint32_t from = 0;
+  uint32_t change = 0;
+};
+
 struct JobIdentity {
   /// Digests of the run's name or else the program's words, and of the set of hosts in --hosts.
   uint64_t command = 0;
   uint64_t hosts = 0;
   /// This host's --dir, as an absolute path.
   std::string folder;
-  uint64_t path_change = 0;  ///< At the launcher's start, as in launcher/hosts/folder_home.h.
+  PathChange path_change;  ///< At the launcher's start, as in launcher/hosts/folder_home.h.
   /// The start and the end of that path which the --dir of each other host of the job has too, as
   /// far as they have answered. Usually all of it. Empty if they have nothing in common.
   std::string common_start;

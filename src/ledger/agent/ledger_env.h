@@ -254,8 +254,8 @@ class LedgerEnv {
   /// What this host offers, but for what is in ledger.json. No worker may be running.
   virtual wire::Offer examine_disks() = 0;
   /// As in launcher/hosts/folder_home.h.
-  virtual uint64_t path_change() const { return 0; }
-  virtual bool has_gone_elsewhere(uint64_t /*others_change*/) const { return false; }
+  virtual PathChange path_change() const { return {}; }
+  virtual bool has_gone_elsewhere(PathChange /*other*/) const { return false; }
   /// As in launcher/hosts/superseded_disks.h.
   virtual bool are_disks_superseded() { return false; }
   virtual void set_disks_aside() {}

@@ -339,7 +339,7 @@ Allocations did not fail there, and the jobs of one host were not run again.
 | Jobs | What the record showed |
 |---|---|
 | Five from 30000; 33005, 33015, 33016 | The open bug [added-host-with-its-own-variable-is-refused](../tests/known_bugs/added-host-with-its-own-variable-is-refused) |
-| 30008 | Rank 0 was killed after the last barrier. That is documented, but breaks P72: [an open bug](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume). |
+| 30008 | Rank 0 was killed after the last barrier. That is documented, but breaks P72: [an open bug](bugs/rank-0-lost-after-the-last-barrier-needs-a-resume.md). |
 | One from 30200 | The check's own driver killed `etcd --version` |
 | Four from 30300 on | [removed-etcd-sockets-go-unnoticed-and-stop-the-job](bugs/removed-etcd-sockets-go-unnoticed-and-stop-the-job.md) |
 | Five from 30300 on | An injected `bad_alloc` on an I/O thread ended the job |
@@ -413,7 +413,7 @@ All shared the machine with other work, at loads of 50 to 270.
 |---|---|---|
 | The workers' simulator, 210,000 seeds from 20,000,001 | 46f49e0 | One failed: [reply-to-a-lost-machine-keeps-its-buffer](bugs/reply-to-a-lost-machine-keeps-its-buffer.md). It passes with that fix. The million has not been run. |
 | The inside check, 9 jobs from seed 51000 | 942183a | 450 faults, and no breach in any record. **One job failed,** as a host did not rejoin: [an open bug](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job). |
-| The inside check, 3 jobs of three hosts from seed 49000 | 942183a | 168 faults, and no breach in any record. **One job failed** at its end: [an open bug](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume). |
+| The inside check, 3 jobs of three hosts from seed 49000 | 942183a | 168 faults, and no breach in any record. **One job failed** at its end: [an open bug](bugs/rank-0-lost-after-the-last-barrier-needs-a-resume.md). |
 | The inside check, 2 jobs of four workers a host from seed 53000 | 942183a | 112 faults, no breach |
 | `make demo` and `make test` in a fresh Debian 12 root | 282fd9c; cdae505 | The demo worked. 2,003 tests passed, and one failed, which was wrong: see b07ba0b above. |
 | `make test` on 2 cores | 46f49e0 | The release build's unit tests, 1,212 tests of pytest and the short outside check passed, in 112 minutes. It was stopped after 160, in the ThreadSanitizer build, and nothing had failed. |
@@ -467,7 +467,7 @@ At 113e6e5, 130 of the 131 scripts of ac2ff59's bugs hold. That of `one-digit-in
 | Run | Commit | Result |
 |---|---|---|
 | The whole outside check | 5b1c817 | 86 jobs and 834 faults. **One job failed:** [host-with-a-failing-disk-outlasts-its-job](bugs/host-with-a-failing-disk-outlasts-its-job.md). It passed with that fix. The 551 other cases passed. |
-| The inside check, from seeds 51000, 49000 and 53000 | 113e6e5 | 412 faults, and no breach in any record, but **eight of the 14 jobs failed.** Seeds [51000](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job) and [53001](../tests/known_bugs/rank-0-lost-after-the-last-barrier-needs-a-resume) met open bugs. Six stood still for 150 s in the same minutes, at a load near 1,000. In the two whose logs were read, the ledger took up to 6 s to answer, and a lease lasts 1 s. |
+| The inside check, from seeds 51000, 49000 and 53000 | 113e6e5 | 412 faults, and no breach in any record, but **eight of the 14 jobs failed.** Seeds [51000](../tests/known_bugs/host-without-the-jobs-wrapper-is-taken-for-another-job) and [53001](bugs/rank-0-lost-after-the-last-barrier-needs-a-resume.md) met open bugs. Six stood still for 150 s in the same minutes, at a load near 1,000. In the two whose logs were read, the ledger took up to 6 s to answer, and a lease lasts 1 s. |
 | Those six again, unchanged, at a load near 200 | 113e6e5 | Five passed, with 56 faults each. In seed 51004 the driver found no worker to kill, as both had rightly stopped for damaged files. With e5297a5 it waits for one, and that job passed too. An independent check found that change as strict. |
 | The workers' simulator, 250,000 seeds from 20,210,001 | 5b1c817 | **Seed 20425192 fails,** also at 113e6e5. Both copies of some blocks are lost, and the job waits for an absent worker, as it should. It says `DataUnavailable` 2.6 s after the simulator has given up. The simulator's limit was left as it is. |
 | The same, 100,000 seeds from 21,000,001 | 113e6e5 | None failed. With the 210,000 at 46f49e0, that is not the million that was planned. |

@@ -82,6 +82,8 @@ int run_job(const Options& options) {
   Job job = Job::join();
   const nlohmann::ordered_json figures = bench::run_main_job(job, options.job);
   job.leave();
+  // This comes first, since a launcher that has only the result of a killed worker exits with 0.
+  if (!figures["ok"]) report_failure("the job's answers are wrong");
   // Every worker has the same figures, and rank 0 may be the one that is about to be lost.
   report_result(options.json ? figures.dump() : summary(figures));
   return figures["ok"] ? 0 : 1;

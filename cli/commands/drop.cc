@@ -66,6 +66,18 @@ bool are_dropped(const Names& patterns, const std::set<std::string>& names, cons
   return std::ranges::all_of(patterns, is_gone) && has_visit_committed();
 }
 
+void drop_all(const std::set<std::string>& names, Job& job) {
+  for (const std::string& name : names) {  // Their sources can't go before them.
+    forget_dropped_derived(job, name);
+    if (job.exists(name) && job.open(name, dataflow::kAnyLayout).is_derived())
+      job.open(name, dataflow::kAnyLayout).drop();
+  }
+  for (const std::string& name : names) {
+    if (job.exists(name)) trees::drop_with_parts(job, name);
+  }
+  job.sync();
+}
+
 int drop(const Names& patterns) {
   std::set<std::string> names;
   visit_store(*settings_from_launcher(), [&](Job& job) {
@@ -73,20 +85,11 @@ int drop(const Names& patterns) {
     wire::Reduction finished;
     finished.set_name("the search for the arrays");
     finished.add_integers(are_dropped(patterns, names, job));
-    if (reduce_now(finished).integers(0) > 0) return;
-    names = arrays_named_by(patterns, job);
-    for (const std::string& name : names) {  // Their sources can't go before them.
-      forget_dropped_derived(job, name);
-      if (job.exists(name) && job.open(name, dataflow::kAnyLayout).is_derived())
-        job.open(name, dataflow::kAnyLayout).drop();
-    }
-    for (const std::string& name : names) {
-      if (job.exists(name)) trees::drop_with_parts(job, name);
-    }
-    job.sync();
+    if (reduce_now(finished).integers(0) == 0)
+      drop_all(names = arrays_named_by(patterns, job), job);
+    const Names shown = names.empty() ? patterns : Names(names.begin(), names.end());
+    report_leaving(fmt::format("dropped {}", fmt::join(shown, ", ")));
   });
-  if (names.empty()) names.insert(patterns.begin(), patterns.end());
-  report_result(fmt::format("dropped {}", fmt::join(names, ", ")));
   return 0;
 }
 

@@ -232,8 +232,9 @@ void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()
 /// A worker that replaces a dead one, or resumes a job, *replays* the program: it runs the program
 /// from its first line, and skips the phases that were saved. So what a program does between phases
 /// may depend on Results, on the catalogue and on attributes, because a replay sees the same
-/// values. It must not depend on `rank` or `size`, except that rank 0 may give the answers after
-/// the last phase: if it is lost before it leaves, a replacement replays the program as rank 0.
+/// values. It must not depend on `rank` or `size`, except after the last phase: ask for them there.
+/// If a worker is lost after that phase, those last lines may run again on all workers. If fewer
+/// ranks are left, the job fails.
 class Job : public Accumulating {
  public:
   // ---- Joining and leaving

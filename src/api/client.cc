@@ -24,9 +24,15 @@ bool job_succeeded(Runtime& runtime) {
   return runtime.enter([](Worker& worker) { return worker.job_succeeded(); });
 }
 
-void report_end_of(Runtime& runtime) {
+/// Returns the generation that has passed the last barrier.
+Generation report_end_of(Runtime& runtime) {
   const Worker::Ending ending = runtime.enter([](Worker& worker) { return worker.ending(); });
-  report_job_end(raw(ending.generation), ending.rank_zero_machine);
+  report_job_end({ending.barrier, ending.machines});
+  return Generation{ending.barrier.generation};
+}
+
+ToldRanks::Place place_in(const Worker::RankInfo& job) {
+  return {raw(job.stamp.generation), job.rank, job.size};
 }
 
 /// The attempt ends in the same turn of the loop in which the worker accepts writes again.
@@ -69,6 +75,7 @@ Cause cause_of_current_exception() try { throw; } catch (const Error& error) {
 Client::Client(Settings settings, std::function<bool()> interrupted)
     : runtime_(std::move(settings), std::move(interrupted)),
       rank_info_(recover_or_retire(runtime_)),
+      told_ranks_(place_in(rank_info_), int(runtime_.settings().replayed_barrier.ranks)),
       epoch_offset_(leave_out_epochs_of_guests()),
       block_bytes_(runtime_.enter([](Worker& worker) { return worker.metadata().block_bytes(); })),
       cache_(runtime_.enter([](Worker& worker) -> Cache& { return worker.memory().cache; })),
@@ -119,6 +126,7 @@ void Client::set_rank_info(Worker::RankInfo rank_info) {
     rank_info.stamp.epoch =
         counts_phases ? rank_info_.stamp.epoch : Epoch{raw(rank_info.stamp.epoch) + epoch_offset_};
     rank_info_ = std::move(rank_info);
+    told_ranks_.move_to(place_in(rank_info_));
   }
   check_parameters();
 }
@@ -129,9 +137,17 @@ const Worker::RankInfo& Client::rank_info() {
 }
 
 int Client::tell_rank() {
-  const int rank = ask(&Worker::RankInfo::rank);
-  if (!rules_.is_in_phase()) told_rank_ = rank;
-  return rank;
+  return ask([this](const Worker::RankInfo& job) {
+    if (!rules_.is_in_phase()) told_ranks_.tell_rank();
+    return job.rank;
+  });
+}
+
+int Client::tell_size() {
+  return ask([this](const Worker::RankInfo& job) {
+    if (!rules_.is_in_phase()) told_ranks_.tell_size();
+    return job.size;
+  });
 }
 
 AttemptId Client::attempt_for_handle(std::string_view call) {
@@ -277,6 +293,7 @@ void Client::run_checks_after_replay() {
 
 /// Returns nothing if the attempt was aborted and should be retried.
 std::optional<wire::Outcome> Client::try_phase(std::string_view name, const Body& body) {
+  with_told_ranks(&ToldRanks::begin_attempt);
   return try_epoch(name, [&] {
     for (const wire::Edit& edit : replay_.deferred()) edit_now(edit);
     return commit_phase(name, body());
@@ -467,7 +484,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
 
 Results Client::sync() try {
   Results results = commit_own_epoch(Reads::stop);
-  told_rank_ = 0;  // What the program did with it is committed.
+  with_told_ranks(&ToldRanks::begin_own_attempt);
   return results;
 } catch (const UsageError&) {
   runtime_.attempts().note_refused_sync();
@@ -523,6 +540,7 @@ void Client::recover() {
     if (job_succeeded(runtime_)) report_end_of(runtime_);
     throw;
   }
+  with_told_ranks(&ToldRanks::begin_own_attempt);
 }
 
 /// The program may have caught an old handle's EpochAborted, or the refusal of a sync, in an epoch
@@ -571,6 +589,18 @@ void Client::check_all_is_saved() {
       has_writes ? "writes" : fmt::format("changes, such as '{}',", unsaved_drop_)));
 }
 
+/// Our own commands write no file for each rank, so they may end with any number of those.
+void Client::fail_if_ranks_are_lost() {
+  const int first_size = with_told_ranks(&ToldRanks::size_of_first_try);
+  if (rank_info_.size >= first_size || runtime_.settings().command.is_own) return;
+  const Cause cause{ErrorKind::job_failed,
+                    fmt::format("the program has begun its end with {} ranks, and {} are left. {}",
+                                first_size, rank_info_.size, kEndIsUnfinished)};
+  report_failure(cause.message);
+  runtime_.wait([&](Worker& worker) { return worker.fail_job(cause); });
+  throw_error(cause.kind, cause.message);
+}
+
 void Client::leave() {
   check_not_forked();
   if (rules_.is_in_phase()) throw UsageError("leave was called inside a phase");
@@ -588,11 +618,7 @@ void Client::leave() {
       throw;
     }
     agree_on_unsaved_phases();
-    // Programs give their answers on rank 0. This one has passed those lines with another rank.
-    if (rank_info_.rank == 0 && told_rank_ != 0 && !has_reported_result()) {
-      exit_to_start_again(
-          "rank 0 was lost, so this worker starts again to end the program in its place");
-    }
+    fail_if_ranks_are_lost();
     run_checks_after_replay();
     if (try_to_drop_derived()) continue;
     wire::Outcome farewell;
@@ -607,8 +633,12 @@ void Client::leave() {
   }
   runtime_.record([](Recorder& recorder) { recorder.left(); });
   runtime_.send_update();
-  report_end_of(runtime_);
-  report_left(rank_info_.rank);
+  // The program's last lines are for the members of the barrier, with the ranks that they had
+  // there.
+  if (report_end_of(runtime_) != rank_info_.stamp.generation) retire();
+  report_left();
+  if (!runtime_.settings().command.is_own && with_told_ranks(&ToldRanks::is_outdated))
+    exit_to_start_again("this worker's rank or the job's size has changed since the program asked");
 }
 
 void Client::leave_after(const std::function<void()>& steps) {

@@ -11,6 +11,7 @@
 #include "api/recipes.h"
 #include "api/rules.h"
 #include "api/runtime.h"
+#include "api/told_ranks.h"
 #include "api/unsaved_phases.h"
 #include "epocharray/job.hpp"
 #include "worker/setup.h"
@@ -29,8 +30,9 @@ class Client {
   KeptReads& kept_reads() { return kept_reads_; }
   /// For collective calls. Other threads use `ask`.
   const Worker::RankInfo& rank_info();
-  /// As Job::rank.
+  /// As Job::rank and Job::size.
   int tell_rank();
+  int tell_size();
   auto ask(const auto& question) {
     runtime_.save_gate().before_looking_at_job();
     const std::lock_guard lock(rank_info_mutex_);
@@ -205,10 +207,17 @@ class Client {
   bool add_to_setup(const wire::Edit& edit);
   void make_setup();
   void save_edits_at_end();
+  void fail_if_ranks_are_lost();
+  /// Calls a method of `told_ranks_`.
+  auto with_told_ranks(const auto& method) {
+    const std::lock_guard lock(rank_info_mutex_);
+    return std::invoke(method, told_ranks_);
+  }
 
   Runtime runtime_;
   mutable std::mutex rank_info_mutex_;  // For changing `rank_info_`, and for other threads.
   Worker::RankInfo rank_info_;
+  ToldRanks told_ranks_;   // Under that mutex too.
   uint64_t epoch_offset_;  // The program's epoch less the store's, modulo 2^64.
   // For a job that only reads, or that spares a run: its phases until it is a guest, and why it may
   // not change the store.
@@ -234,8 +243,6 @@ class Client {
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;
-  /// The last rank that the program was told outside a phase, and so may have acted on for good.
-  std::atomic<int> told_rank_ = 0;
   std::atomic<bool> has_caught_up_ = false;  // For the program's first access.
   std::atomic<bool> is_setup_made_ = true;   // In the running attempt.
   // Outside phases: whether the epoch holds edits, and the name of one that is no creation.

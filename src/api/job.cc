@@ -99,7 +99,7 @@ Results Job::sync() { return client_->sync(); }
 void Job::recover() { client_->recover(); }
 
 int Job::rank() const { return client_->tell_rank(); }
-int Job::size() const { return client_->ask(&RankInfo::size); }
+int Job::size() const { return client_->tell_size(); }
 int Job::machine() const { return client_->ask(&RankInfo::machine); }
 int Job::machines() const { return client_->ask(&RankInfo::machines); }
 

@@ -79,7 +79,7 @@ enum class Fate : uint32_t {
   cut_short,   ///< It did not exit with 0.
   succeeded,   ///< It did.
   superseded,  ///< Its command has since been started there in order to begin a new run.
-  failed,      ///< Its own workers failed, or were stopped, after they had passed the last barrier.
+  failed,      ///< Only up to release 0.3.0: it failed after the last barrier, perhaps alone.
 };
 
 struct EarlierLaunch {
@@ -87,6 +87,12 @@ struct EarlierLaunch {
   Fate fate = Fate::unknown;
   /// As a value for --may-differ: the `own_variables` in which it differs from this launch.
   std::string other_variables;
+};
+
+/// The generation that has passed a job's last barrier, and how many members it had.
+struct LastBarrier {
+  uint64_t generation = 0;
+  uint32_t ranks = 0;
 };
 
 struct CheckpointSettings {
@@ -167,6 +173,8 @@ struct Settings {
   /// This worker's latest processes, by their ids in the ledger, that the launcher knows to have
   /// ended. No commit needs to wait for their leases.
   std::vector<uint64_t> ended_processes;
+  /// Zeros, unless the job has passed this barrier, and all workers start again to replay its end.
+  LastBarrier replayed_barrier;
 
   std::string data_folder;
   /// Only for the first worker of a host among several: see `StoreFolder::place`.

@@ -43,14 +43,16 @@ void check_may_follow(const wire::Run& run, const Settings& settings) {
   if (!why.empty()) throw UsageError(why);
 }
 
-/// A program goes on after its last checkpoint, so its run is restored as unfinished if a launcher
-/// has seen that part fail. A named run is remembered by its outcome, so it also needs a witness.
+/// A program goes on after its last checkpoint, so its run is restored as unfinished unless a
+/// launcher has seen that part succeed. Up to release 0.3.0 only named runs got a mark for that,
+/// and a mark that is not empty tells of a failure.
 Task<> heed_success_mark(SharedFolder& folder, Manifest& manifest) {
   auto snapshot = wire::parse<wire::Snapshot>(manifest.metadata());
   wire::Run& run = *snapshot.mutable_whole_run();
   if (run.state() != wire::Run::FINISHED) co_return;
   const std::unique_ptr<SharedFile> mark = co_await folder.open(success_mark_name(run.id()));
-  if (!mark && run.command().name().empty()) co_return;
+  if (!mark && run.command().name().empty() && !run.needs_success_mark()) co_return;
+  run.clear_needs_success_mark();
   if (mark) run.set_has_succeeded(mark->bytes() == 0);
   if (!run.has_succeeded()) run.set_state(wire::Run::UNFINISHED);
   manifest.set_metadata(snapshot.SerializeAsString());

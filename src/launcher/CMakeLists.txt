@@ -7,7 +7,8 @@ ea_library(launcher_link
   DEPENDS ea_checkpoint_format ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
-  SOURCES checkpoint_watch.cc code_watch.cc local_cluster.cc lost_ledger.cc process.cc supervisor.cc
+  SOURCES checkpoint_watch.cc code_watch.cc end_verdict.cc local_cluster.cc lost_ledger.cc
+          process.cc supervisor.cc
   DEPENDS ea_checkpoint ea_display ea_launcher_link ea_ledger ea_reopen)
 
 ea_library(hosts

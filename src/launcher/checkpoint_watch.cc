@@ -34,11 +34,10 @@ void mask_usr1(int how) {
   pthread_sigmask(how, &signals, nullptr);
 }
 
-/// Makes a file, and adds `text` to it. Several hosts may come to do so.
-void make_mark(const fs::path& mark, std::string_view if_it_fails, std::string_view text = "") try {
-  const Descriptor file(
-      open(mark.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!file || !write_all(file.get(), text) || fsync(file.get()) != 0) throw_errno("make", mark);
+/// Makes an empty file. Several hosts may come to do so.
+void make_mark(const fs::path& mark, std::string_view if_it_fails) try {
+  const Descriptor file(open(mark.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file || fsync(file.get()) != 0) throw_errno("make", mark);
   sync_folder(mark.parent_path());
 } catch (const std::system_error& error) {
   announce(LogLevel::warning, fmt::format("{}: {}", if_it_fails, error.what()));
@@ -181,13 +180,6 @@ void CheckpointWatch::mark_success() const {
   if (at_end_.finished_run == 0) return;
   make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
             "the run has succeeded, but a restore may repeat its last lines");
-}
-
-void CheckpointWatch::mark_failure(uint64_t launch) const {
-  if (at_end_.finished_run == 0) return;
-  make_mark(fs::path(settings_.folder) / checkpoint::success_mark_name(at_end_.finished_run),
-            "the run has failed, but a restore may take it for finished",
-            fmt::format("failed {}\n", launch));
 }
 
 void CheckpointWatch::mark_stop(const Settings& worker) const {

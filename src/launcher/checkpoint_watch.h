@@ -40,10 +40,8 @@ class CheckpointWatch {
   const std::optional<std::string>& why_stopped() const { return why_stopped_; }
   /// Nothing unless the checkpoint at the job's end has failed.
   std::optional<std::string> why_end_is_unsaved() const;
-  /// Records in the folder that the program of a named run has succeeded.
+  /// Records in the folder that the program has succeeded on all workers.
   void mark_success() const;
-  /// Records that it has failed on this host, which outweighs the success of any other.
-  void mark_failure(uint64_t launch) const;
   /// A job's ledger ends with it, so a host that is away at a stop learns of that from the folder.
   /// `worker` names the job by its ledger. A look never waits, and a later one takes its result.
   void mark_stop(const Settings& worker) const;

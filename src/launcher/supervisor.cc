@@ -7,7 +7,6 @@
 
 #include "epocharray/errors.hpp"
 #include "launcher/link/folder_checks.h"
-#include "launcher/link/launcher_link.h"
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
@@ -92,18 +91,10 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
 
 Task<Outcome> Supervisor::run(RestOfJob* rest) {
   rest_ = rest;
-  timers_.spawn(keep_checking_folder());
-  if (rest_ != nullptr) timers_.spawn(watch_for_end_elsewhere());
-  if (rest_ != nullptr && !options_.worker.checkpoint.folder.empty())
-    timers_.spawn(pass_stops_between_hosts());
-  TaskGroup running(loop_);
-  for (Worker& worker : workers_) {
-    running.spawn(keep_running(worker));
-    co_await sleep(loop_, 0s);  // Starting a thousand takes seconds: keep listening meanwhile.
-  }
-  co_await running.wait();
-  while (awaits_rank_zero_ && relies_on_other_host() && !failure_) {
-    co_await changed_.wait();
+  for (bool is_replay_due = true; is_replay_due;) {
+    co_await run_workers();
+    is_replay_due = co_await must_replay_end();
+    if (is_replay_due) prepare_replay();
   }
   timers_.clear();
 
@@ -132,22 +123,75 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   } catch (const UsageError& unwritten_report) {
     fail_if_successful(outcome, unwritten_report.what());
   }
-  if (!is_drained_) note_fate(outcome);
+  if (!is_drained_) record(outcome);
   co_return outcome;
 }
 
-void Supervisor::note_fate(const Outcome& outcome) const {
+Task<> Supervisor::run_workers() {
+  timers_.spawn(keep_checking_folder());
+  if (rest_ != nullptr) timers_.spawn(watch_for_end_elsewhere());
+  if (rest_ != nullptr && !options_.worker.checkpoint.folder.empty())
+    timers_.spawn(pass_stops_between_hosts());
+  TaskGroup running(loop_);
+  for (Worker& worker : workers_) {
+    running.spawn(keep_running(worker));
+    co_await sleep(loop_, 0s);  // Starting a thousand takes seconds: keep listening meanwhile.
+  }
+  co_await running.wait();
+}
+
+Task<bool> Supervisor::must_replay_end() {
+  if (!job_end_ || is_drained_ || verdict() || checkpoints_.why_end_is_unsaved()) co_return false;
+  std::optional<EndVerdict> found;
+  Scope asking;
+  asking.spawn(ask_for_verdict(found));
+  while (!found && !failure_) co_await changed_.wait();
+  if (failure_ || found->kind == EndVerdict::Kind::succeeded) co_return false;
+  if (found->kind == EndVerdict::Kind::replay) {
+    monitoring::announce(LogLevel::warning,
+                         found->cause + "; all workers start again, and repeat the program's end");
+    co_return true;
+  }
+  failure_ = loss_at_end_.value_or(Failure{.exit_code = 1});
+  failure_->cause = fmt::format("{}{}{}. {}", failure_->cause, loss_at_end_ ? "; " : "",
+                                found->cause, kEndIsUnfinished);
+  co_return false;
+}
+
+Task<> Supervisor::ask_for_verdict(std::optional<EndVerdict>& verdict) {
+  EndTally own{.has_result = !result_.empty()};
+  for (const Worker& worker : workers_) {
+    own.finished += worker.heard.has_finished;
+    own.outdated += worker.heard.left && worker.heard.wants_rerun;
+  }
+  const Judge judge = [this](const EndTally& all) {
+    return judge_end(all, job_end_->barrier.ranks, replays_, options_.max_restarts);
+  };
+  if (rest_ == nullptr) verdict = judge(own);
+  if (rest_ != nullptr) verdict = co_await rest_->agree_on_end(*job_end_, own, judge);
+  changed_.notify_all();
+}
+
+void Supervisor::prepare_replay() {
+  timers_.clear();
+  for (Worker& worker : workers_) {
+    worker.settings.replayed_barrier = job_end_->barrier;
+    worker.dismissed = worker.is_given_up;
+    worker.heard = {};
+  }
+  ++replays_;
+  job_left_ = is_considering_ = false;
+  job_end_.reset();
+  loss_at_end_.reset();
+}
+
+void Supervisor::record(const Outcome& outcome) const {
   const Settings& worker = workers_.front().settings;
-  const auto has_left = [](const Worker& each) { return each.heard.left; };
   if (outcome.exit_code != 0 && has_taken_part_)
     note_input_folders(folder_, worker, options_.program, folders_at_start_);
-  if (outcome.exit_code == 0) {
-    note_success(folder_, worker, job_end_ ? job_end_->generation : 0);
-    if (!relies_on_other_host() && !worker.command.name.empty()) checkpoints_.mark_success();
-  } else if (failure_ && std::ranges::any_of(workers_, has_left)) {
-    note_failure(folder_, worker);
-    checkpoints_.mark_failure(worker.launch);
-  }
+  if (outcome.exit_code != 0) return;
+  note_success(folder_, worker, job_end_ ? job_end_->barrier.generation : 0);
+  if (!worker.command.is_own || !worker.command.name.empty()) checkpoints_.mark_success();
 }
 
 void Supervisor::note_no_start(const Outcome& outcome) try {
@@ -160,10 +204,8 @@ void Supervisor::note_no_start(const Outcome& outcome) try {
 std::optional<Supervisor::Failure> Supervisor::verdict() const {
   if (is_drained_) return std::nullopt;
   if (failure_) return failure_;
-  // Past the last barrier, the other hosts' workers may be the ones to finish the job.
-  const bool others_finish = job_left_ && options_.is_on_several_hosts;
   // A program that never joins, such as `true`, has only its exit code to go by.
-  const bool has_ended = (job_left_ || !any_joined_) && (any_succeeded_ || others_finish);
+  const bool has_ended = any_joined_ ? job_end_ || has_nothing_to_do_ : any_succeeded_;
   if (!has_ended)
     return first_loss_.value_or(Failure{.exit_code = 1, .cause = "every worker was lost"});
 
@@ -171,16 +213,6 @@ std::optional<Supervisor::Failure> Supervisor::verdict() const {
   if (!any_joined_ && !(checkpoint.folder.empty() && checkpoint.from.empty()))
     return Failure{.exit_code = 2, .cause = kNoCheckpointWithoutJob};
 
-  // Programs give their answers on rank 0, unless they hand the launcher a result.
-  const bool has_rank_zero = rank_zero_succeeded_ || (relies_on_other_host() && !rank_zero_loss_);
-  if (any_joined_ && !has_rank_zero && result_.empty()) {
-    Failure failure =
-        rank_zero_loss_.value_or(Failure{.exit_code = 1, .cause = "a worker was lost"});
-    failure.cause +=
-        "; it was rank 0 at the job's end, so the program's last output may be missing";
-    if (!options_.folder.empty()) failure.cause += ". --resume runs that part again";
-    return failure;
-  }
   if (std::optional<std::string> trouble = monitoring::check_standard_output()) {
     return Failure{.exit_code = 1, .cause = std::move(*trouble)};
   }
@@ -338,9 +370,10 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::leaving:
       if (!job_left_) last_seen_running_ = loop_.now();
+      if (!report->text.empty()) result_ = std::move(report->text);
       break;
     case Report::Kind::job_end:
-      if (rest_ != nullptr && !job_end_) note_job_end(report->text);
+      if (!job_end_) job_end_ = parse_job_end(report->text);
       note_job_left();
       break;
     case Report::Kind::no_ledger:
@@ -348,11 +381,10 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::left:
       heard.left = true;
-      heard.left_as_rank_zero = report->text == "0";
       note_job_left();
       break;
     case Report::Kind::nothing_to_do:
-      if (!std::exchange(rank_zero_succeeded_, true)) announce_nothing_to_do(options_);
+      if (!std::exchange(has_nothing_to_do_, true)) announce_nothing_to_do(options_);
       [[fallthrough]];
     case Report::Kind::retired:
       heard.retired = true;
@@ -394,29 +426,6 @@ void Supervisor::note_drained() {
 
 void Supervisor::note_job_left() {
   if (!std::exchange(job_left_, true)) timers_.spawn(see_workers_out());
-}
-
-void Supervisor::note_job_end(const std::string& report) {
-  job_end_ = {strtoull(report.c_str(), nullptr, 10), report.substr(report.find(' ') + 1)};
-  // The ledger may be gone by the time that this host's own workers have ended.
-  if (relies_on_other_host()) timers_.spawn(hear_from_rank_zero());
-}
-
-std::optional<JobEnd> Supervisor::own_end() const {
-  const bool is_own = job_end_ && job_end_->rank_zero_host == workers_.front().settings.machine;
-  return is_own ? job_end_ : std::nullopt;
-}
-
-bool Supervisor::relies_on_other_host() const {
-  return job_end_ && !own_end() && !rank_zero_succeeded_ && result_.empty();
-}
-
-Task<> Supervisor::hear_from_rank_zero() {
-  awaits_rank_zero_ = true;
-  const std::optional<std::string> cause = co_await rest_->await_rank_zero(*job_end_);
-  if (cause) rank_zero_loss_ = {loop_.now(), 1, *cause};
-  awaits_rank_zero_ = false;
-  changed_.notify_all();
 }
 
 void Supervisor::consider_giving_up(std::string trouble, Time not_before) {
@@ -494,14 +503,14 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   const bool has_finished = heard.program == 0 || heard.retired || (heard.left && !has_vanished);
   if (exit.ok() && has_finished) {
     any_succeeded_ = true;
-    rank_zero_succeeded_ |= heard.left_as_rank_zero;
+    worker.heard.has_finished = heard.left;
     return false;
   }
   if (worker.dismissed && !(failure_ && gave_a_cause)) return false;
 
   // Death by a signal usually means a restart, with two exceptions. A worker that reported a cause
   // has failed by itself: an uncaught exception is reported, and then ends in SIGABRT. And a crash
-  // after leaving the job is a failure, since that part of the program can't be run again.
+  // after leaving the job is the program's own failure.
   const bool crashed_for_good = gave_a_cause || (heard.left && exit.signal != SIGKILL);
   const bool own_failure =
       exit.signal != 0 ? crashed_for_good : !has_vanished && exit.code != kExitRestartMe;
@@ -513,8 +522,13 @@ bool Supervisor::handle_exit(Worker& worker, const Exit& exit) {
   if (failure_) return false;
 
   if (!first_loss_) first_loss_ = failure;
-  if (heard.left_as_rank_zero) rank_zero_loss_ = failure;
+  if (heard.left && !loss_at_end_) loss_at_end_ = failure;
   const bool again = !job_left_ && may_restart(worker, exit);
+  worker.is_given_up = !job_left_ && !again;
+  if (heard.left) {
+    monitoring::announce(LogLevel::warning, failure.cause + " after it had left the job");
+    return false;
+  }
   monitoring::announce(
       LogLevel::warning,
       fmt::format("{}; {}", failure.cause, again ? "restarting it" : "going on without it"));
@@ -607,7 +621,9 @@ void Supervisor::stop(int signal) {
 
 void Supervisor::abandon(const std::string& machine) {
   for (Worker& worker : workers_) {
-    if (worker.settings.machine == machine) dismiss(worker, SIGKILL);
+    if (worker.settings.machine != machine) continue;
+    worker.is_given_up = true;
+    dismiss(worker, SIGKILL);
   }
 }
 
@@ -668,7 +684,7 @@ Task<> Supervisor::watch_for_end_elsewhere() {
       are_silent &= monitoring::is_silent(worker);
     }
     if (!are_silent || !any_joined_) continue;
-    const bool has_ended = co_await rest_->has_ended_after(generation);
+    const bool has_ended = co_await rest_->has_ended_since(generation);
     if (has_ended) continue_paused_workers();
   }
 }

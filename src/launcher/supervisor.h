@@ -5,8 +5,10 @@
 
 #include "launcher/checkpoint_watch.h"
 #include "launcher/code_watch.h"
+#include "launcher/end_verdict.h"
 #include "launcher/link/command.h"
 #include "launcher/link/job_options.h"
+#include "launcher/link/launcher_link.h"
 #include "launcher/link/lease_holder.h"
 #include "launcher/process.h"
 #include "monitoring/display/monitor.h"
@@ -18,12 +20,6 @@ struct WorkerStatus {
   pid_t pid = 0;  ///< 0 unless it is running.
   /// One for each process that has ended under this name, oldest first.
   std::vector<Exit> exits;
-};
-
-/// The generation that has passed the job's last barrier.
-struct JobEnd {
-  uint64_t generation = 0;
-  std::string rank_zero_host;
 };
 
 struct Outcome {
@@ -43,7 +39,8 @@ struct Outcome {
 /// - A worker that fails by itself fails the job. The rest get a moment to notice, and are stopped.
 /// - Once a worker has left the job, those that don't follow soon are stragglers, and are stopped.
 ///   One that has left may take any time, and is only continued if it is paused.
-/// - `verdict` has the conditions of success.
+/// - If a member of the last barrier is lost before it exits, all workers start again, and replay
+///   the program (end_verdict.h). `verdict` has the other conditions of success.
 ///
 /// Use it on the loop.
 class Supervisor {
@@ -51,16 +48,19 @@ class Supervisor {
   /// Called before each start of a process, for settings that change while a job runs.
   using Refresh = std::function<void(Settings&)>;
 
+  /// Gives the verdict on the tally of all hosts.
+  using Judge = std::function<EndVerdict(const EndTally&)>;
+
   /// For a job on several hosts. A string that a call returns is a cause of failure.
   class RestOfJob {
    public:
     virtual ~RestOfJob() = default;
-    /// Waits until the program has ended on the host of rank 0.
-    virtual Task<std::optional<std::string>> await_rank_zero(JobEnd end) = 0;
+    /// Waits until the program has ended on all hosts. Only one of them calls `judge`.
+    virtual Task<EndVerdict> agree_on_end(JobEnd end, EndTally own, Judge judge) = 0;
     /// Called again and again while a worker has lacked the ledger or its disk for too long.
     virtual Task<std::optional<std::string>> why_give_up(std::string trouble) = 0;
-    /// Whether the other hosts say that the job is over, in a later generation than this.
-    virtual Task<bool> has_ended_after(uint64_t generation) = 0;
+    /// Whether the other hosts say that the job is over, in this generation or a later one.
+    virtual Task<bool> has_ended_since(uint64_t generation) = 0;
     /// Passes SIGUSR1 on through the ledger. False if that is out of reach.
     virtual Task<bool> ask_to_stop() = 0;
     /// Whether a host has done so since the last call. The first that is answered only looks.
@@ -108,8 +108,6 @@ class Supervisor {
   bool is_in_working_generation() const;
   /// Whether a worker here has run in the job, or is entitled to and has asked to join.
   bool is_welcome() const;
-  /// Nothing unless the job has passed its last barrier with rank 0 on this host.
-  std::optional<JobEnd> own_end() const;
   /// When the last worker of this host reached the last barrier. No host can have finished the job
   /// much earlier.
   std::optional<Time> last_seen_running() const { return last_seen_running_; }
@@ -126,7 +124,7 @@ class Supervisor {
     bool saved_phase = false;
     bool keeps_syncing = false;
     bool left = false;
-    bool left_as_rank_zero = false;
+    bool has_finished = false;  ///< It has left the job, and then exited with 0.
     bool retired = false;
     bool wants_rerun = false;
   };
@@ -144,6 +142,8 @@ class Supervisor {
     uint64_t disk_failed_in_epoch = 0;
     /// The launcher has stopped this worker, so its exit says nothing about the job.
     bool dismissed = false;
+    /// The job goes on without this worker, and so does a replay of its end.
+    bool is_given_up = false;
   };
   struct Failure {
     Time at;
@@ -153,6 +153,12 @@ class Supervisor {
     std::string reporter;  ///< Its name, if it gave a cause.
   };
 
+  /// Returns when no worker is left.
+  Task<> run_workers();
+  /// Fails the job unless the program has ended everywhere, or is to be replayed. True if it is.
+  Task<bool> must_replay_end();
+  Task<> ask_for_verdict(std::optional<EndVerdict>& verdict);
+  void prepare_replay();
   Task<> keep_running(Worker& worker);
   void start(Worker& worker);
   Task<> keep_checking_folder();
@@ -165,10 +171,6 @@ class Supervisor {
   void hear_of_checkpoint(const Worker& worker, const std::string& report);
   void act_on_checkpoints();
   void note_job_left();
-  void note_job_end(const std::string& report);
-  Task<> hear_from_rank_zero();
-  /// Whether only another host can tell if the program's end has run on rank 0.
-  bool relies_on_other_host() const;
   void consider_giving_up(std::string trouble, Time not_before);
   Task<> give_up_unless_job_goes_on(std::string trouble, Time not_before);
   /// How the program ended, given how the worker's process did, which may be a script around it.
@@ -176,7 +178,7 @@ class Supervisor {
   /// Why the job has failed, or nothing if it has succeeded. For when no worker is left.
   std::optional<Failure> verdict() const;
   /// Leaves word of the outcome for later launches, here and elsewhere.
-  void note_fate(const Outcome& outcome) const;
+  void record(const Outcome& outcome) const;
   Failure failure_of(const Worker& worker, const Exit& exit) const;
   void fail(Failure failure);
   void dismiss(Worker& worker, int signal);
@@ -214,15 +216,14 @@ class Supervisor {
   RestOfJob* rest_ = nullptr;
   bool is_considering_ = false;
   std::optional<JobEnd> job_end_;
-  /// Whether rank 0's host has yet to tell how the program has ended there.
-  bool awaits_rank_zero_ = false;
-  bool rank_zero_succeeded_ = false;
+  int replays_ = 0;
+  bool has_nothing_to_do_ = false;
   bool signalled_ = false;
   std::optional<Failure> failure_;
   /// The first worker that was lost. It becomes the job's cause of failure if no worker finishes.
   std::optional<Failure> first_loss_;
-  /// Rank 0, if it was lost after the last barrier, on whatever host.
-  std::optional<Failure> rank_zero_loss_;
+  /// The first that was lost after the last barrier.
+  std::optional<Failure> loss_at_end_;
   std::string why_kept_out_;  ///< Of the last worker that would have run other code.
   std::string result_;
   Scope timers_;

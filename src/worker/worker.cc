@@ -28,6 +28,14 @@ std::set<uint64_t> processes_of(const wire::LedgerRecord& record) {
   return processes;
 }
 
+Worker::Ending ending_in(const wire::LedgerRecord& record) {
+  Worker::Ending ending{{record.generation() - 1, uint32_t(record.last_members_size())}};
+  for (const wire::Member& member : record.last_members())
+    ending.machines.push_back(member_identity(record, member).machine());
+  ending.machines.erase(std::ranges::unique(ending.machines).begin(), ending.machines.end());
+  return ending;
+}
+
 }  // namespace
 
 Worker::Worker(Context& context, Seams seams, Hooks hooks)
@@ -57,6 +65,7 @@ Worker::~Worker() {
 Task<> Worker::live() {
   const Finally fall_silent([this] { end_generation(); });
   co_await open();
+  co_await admission_.begin_replay();
   while (!admission_.job_is_over() && !job_succeeded() && !abort_state_.is_stopped()) {
     const bool admitted = co_await join();
     if (admitted) co_await serve_generation();
@@ -147,7 +156,9 @@ Task<> Worker::serve_generation() {
   if (generation_state_->job_ended()) {
     co_await flush_replies();
     const Roster& roster = generation_state_->roster();
-    ending_ = {served_, roster.machine_name(roster.members().front().id)};
+    ending_ = Ending{{raw(served_), uint32_t(roster.size())}};
+    for (int machine = 0; machine < roster.machines(); ++machine)
+      ending_->machines.push_back(roster.machine_name(roster.members_on(machine).front().id));
     const wire::Run& saved = metadata().run();
     ends_saved_run_ = context_.settings.start != Start::visit && saved.id() == run.id() &&
                       is_same(saved.command(), run.command());
@@ -313,9 +324,7 @@ void Worker::throw_end_of_job() {
     throw_error(failure->worth_retrying() ? ErrorKind::job_failed : failure->kind,
                 failure->message);
   }
-  if (has_ended && !ending_) {
-    ending_ = {Generation{record.generation() - 1}, record.last_rank_zero_machine()};
-  }
+  if (has_ended && !ending_ && !record.last_members().empty()) ending_ = ending_in(record);
   throw Fenced(job_succeeded() ? "the job is over" : "the job is over, and another has begun");
 }
 

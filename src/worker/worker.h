@@ -162,10 +162,9 @@ class Worker {
     bool was_under_way = false;       ///< As in Job.
   };
 
-  /// The generation that has passed the job's last barrier.
   struct Ending {
-    Generation generation{};
-    std::string rank_zero_machine;
+    LastBarrier barrier;
+    std::vector<std::string> machines;  ///< Those of its members, by rank.
   };
 
   Worker(Context& context, Seams seams, Hooks hooks);

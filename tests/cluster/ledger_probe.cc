@@ -33,5 +33,5 @@ int main(int argc, char** argv) {
       fmt::print("won {} at {:.3f}\n", ++seen, now.count());
     }
   }
-  report_left(/*rank=*/0);
+  report_left();
 }

@@ -141,7 +141,7 @@ Task<> run(RealLoop& loop, Settings real, int hosts, int each, int view_changes)
     const std::string go = fmt::format("go.{}", record.generation());
     while (!std::filesystem::exists(go)) co_await sleep(loop, 20ms);
   }
-  report_left(int(real.start_order));
+  report_left();
 }
 
 Task<> run_and_exit(Task<> task) {

@@ -22,6 +22,8 @@ PROBE = TEST_PROGRAMS / "ledger_probe"
 pytestmark = pytest.mark.xdist_group("default ports")
 # The hosts of a job need the same command, so what differs between them is in the environment.
 DRIFT_AND_THEN = f'{BUILD}/bin/example-drift && eval "$AFTERWARDS"'
+# Only after one of our own commands can a launcher end while another host's worker goes on.
+GENERATE = f"{EPOCHARRAY} generate uniform -n 1000 --array"
 
 
 @pytest.fixture
@@ -113,35 +115,33 @@ def test_a_folder_of_another_store_is_refused_and_kept(make_hosts, folder):
 def test_members_do_not_wait_for_a_host_that_has_begun_the_next_job(make_hosts, folder):
     hosts = make_hosts(6)
 
-    def run(host):
-        """Where there is a member, the program goes on after it has left the job. But not on rank 0,
-        for which every host would wait."""
+    def run(host, array):
+        """Where there is a member, the program goes on after it has left the job."""
         return hosts.launch(host, "--cache", "8MiB", "--failure-timeout", 600, "--", "sh", "-c",
-                            f"{BUILD}/bin/example-drift && until [ -e stop ] || "
+                            f"{GENERATE} {array} && until [ -e stop ] || "
                             "[ $EPOCHARRAY_WORKER = 0 ] || [ ! -e $FOLDER/*/etcd ]; do sleep 0.1; done",
                             env={"FOLDER": str(hosts.folder(host))})
 
-    first = [run(host) for host in range(6)]
+    first = [run(host, "first") for host in range(6)]
     early, = wait_until(lambda: [host for host in range(6) if first[host].process.poll() == 0],
                         "the host with no member to end", 90)
-    second = [run(early)]
+    second = [run(early, "second")]
     wait_until(lambda: hosts.pids(early, "epocharray"), "its next job to start")
     (folder / "stop").touch()
     for launcher in first:
         launcher.succeeds(60)
-    second += [run(host) for host in range(6) if host != early]
+    second += [run(host, "second") for host in range(6) if host != early]
     for launcher in second:
         launcher.succeeds(90)
 
 
-def test_a_host_whose_only_worker_is_killed_after_the_last_barrier_succeeds(make_hosts):
+def test_a_host_whose_only_worker_is_always_killed_after_the_last_barrier_fails_the_job(make_hosts):
     hosts = make_hosts(2)
     launchers = [hosts.launch(host, "--cache", "8MiB", "--", "sh", "-c",
                               DRIFT_AND_THEN, env={"AFTERWARDS": afterwards})
                  for host, afterwards in enumerate([":", "kill -9 $$"])]
     for launcher in launchers:
-        launcher.succeeds(90)
-    assert "going on without it" in launchers[1].stderr
+        assert launcher.wait(90) != 0 and "lost 1 of 2 workers after its last barrier" in launcher.cause
 
 
 @pytest.mark.parametrize("second_store_is_new", [True, False])
@@ -149,10 +149,10 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
                                                                      second_store_is_new):
     hosts = [f"{lone_host.address[:-1]}{last}" for last in range(1, 5)]
 
-    def run(host, store, afterwards=":"):
+    def run(host, store, afterwards=":", array="points"):
         return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--cache", "8MiB",
-                         "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c", DRIFT_AND_THEN,
-                         env={"AFTERWARDS": afterwards})
+                         "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c",
+                         f'{GENERATE} {array} && eval "$AFTERWARDS"', env={"AFTERWARDS": afterwards})
 
     def ledgers(store):
         return {
@@ -161,9 +161,9 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
         }
 
     if not second_store_is_new:
-        for launcher in [run(host, "second") for host in hosts]:
+        for launcher in [run(host, "second", array="older") for host in hosts]:
             launcher.succeeds(90)
-    # The members' launchers stay for the second host's worker. For rank 0 every launcher would.
+    # The members' launchers stay for the second host's worker.
     first = [run(host, "first", "until [ -e stop ]; do sleep 0.1; done" if host == hosts[1] else ":")
              for host in hosts]
     early = wait_until(lambda: [index for index, launcher in enumerate(first)

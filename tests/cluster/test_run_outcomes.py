@@ -433,7 +433,7 @@ def test_a_repeated_program_that_syncs_by_itself_goes_on_as_a_resumed_one(
 
 
 @pytest.mark.parametrize("wiped", [(), (2,), (0, 1, 2)], ids=["none", "that host", "all"])
-def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(
+def test_one_hosts_failure_after_the_last_phase_fails_the_run_on_all(
     make_hosts, folder, wiped
 ):
     hosts = make_hosts(3)
@@ -446,7 +446,7 @@ def test_one_hosts_failure_after_the_last_phase_outweighs_the_others_success(
         )
 
     (folder / "fail-end-of-2").touch()
-    assert [each.wait(90) for each in launch()][2] == 1
+    assert [each.wait(90) for each in launch()] == [1] * 3
     (folder / "fail-end-of-2").unlink()
     for host in wiped:
         shutil.rmtree(hosts.launcher_folder(host))

@@ -595,9 +595,12 @@ int main(int argc, char** argv) try {
   for (int step = 0; job.attribute("finished") != settings.run; ++step) {
     Step(job, phases, step, settings, outcomes);
   }
-  if (fs::exists(settings.folder / (std::string("die-at-the-end-") + Machine()))) {
+  const fs::path once = settings.folder / (std::string("die-once-at-the-end-") + Machine());
+  const bool dies_once = fs::exists(once);
+  if (dies_once || fs::exists(settings.folder / (std::string("die-at-the-end-") + Machine()))) {
     job.leave();
-    raise(SIGKILL);
+    if (!dies_once || fs::create_directory(once.string() + "-" + std::getenv("EPOCHARRAY_WORKER")))
+      raise(SIGKILL);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "client: %s\n", error.what());

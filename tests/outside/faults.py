@@ -64,16 +64,15 @@ def kill_worker_on_every_host(cluster, *hosts):
 
 @aimed
 def kill_a_hosts_workers_once_they_have_left(cluster, *hosts):
-    """Not those of the first host: a job that loses rank 0 there has to fail."""
-    host = next(host for host in hosts if host is not cluster.hosts[0])
-    (cluster.folder / f"die-at-the-end-{host.address}").touch()
+    """Each of them dies once, so the job replays its end, and succeeds."""
+    (cluster.folder / f"die-once-at-the-end-{hosts[0].address}").touch()
 
 
 @aimed
 def kill_rank_0s_workers_once_they_have_left(cluster, *hosts):
-    """Nobody has given the answer then, so no launcher may succeed."""
+    """They die in every replay too. Nobody has given the answer then, so no launcher may succeed."""
     marks = [cluster.folder / f"die-at-the-end-{cluster.hosts[0].address}", cluster.folder / "stop"]
-    with cluster.failing("JobFailed", "rank 0 at the job's end"):
+    with cluster.failing("JobFailed", "last output may be missing"):
         for mark in marks:
             mark.touch()
     for mark in marks:

@@ -1,4 +1,4 @@
-"""Exit code 0 means that the program ran to its end, on rank 0 too, and that its output was written."""
+"""Exit code 0 means that the program ran to its end, and that its output was written."""
 import json
 import os
 import re
@@ -78,18 +78,20 @@ def test_a_script_that_starts_two_programs_at_once_fails_the_job(run):
 
 
 @pytest.mark.parametrize("fault", ["SIGKILL", "SIGSTOP"])
-def test_another_worker_gives_the_answer_of_a_lost_rank_0(run, fault):
-    job = run(f"""
+def test_a_resume_gives_the_answer_of_a_rank_0_that_is_lost_for_good(run, fault):
+    source = f"""
 job.phase("work", lambda _: None)
 if job.rank == 0:
     first_time() and die(signal.{fault})
     print("the answer")
-""", "--max-restarts", 0, "--failure-timeout", 2)
-    assert "the answer" in job.succeeds(120).stdout
+"""
+    job = run(source, "--max-restarts", 0, "--failure-timeout", 2)
+    assert job.wait(120) == 1 and "--resume runs that part again" in job.cause
+    assert "the answer" in run(source, "--resume").succeeds(60).stdout
 
 
 @pytest.mark.parametrize("script", [DIRECTLY, IN_A_PIPELINE])
-def test_a_rank_0_that_is_killed_after_leaving_fails_the_job_until_it_is_resumed(run, script):
+def test_a_rank_0_that_is_killed_after_leaving_and_not_restarted_fails_the_job(run, script):
     source = """
 job.phase("work", lambda _: print("working"))
 rank = job.rank
@@ -98,7 +100,7 @@ if rank == 0:
     first_time() and die()
     print("the answer")
 """
-    job = run(source, script=script)
+    job = run(source, "--max-restarts", 0, script=script)
     assert job.wait(60) != 0 and "--resume" in job.cause
     output = run(source, "--resume", script=script).succeeds(60).stdout
     assert "the answer" in output and "working" not in output

@@ -24,6 +24,14 @@ Admission::Admission(Context& context, LedgerClient& ledger, Network& network, C
       joiner_(context, ledger, network),
       news_(context.loop) {}
 
+Task<> Admission::begin_replay() {
+  const uint64_t generation = context_.settings.replayed_barrier.generation;
+  const LedgerClient::Change change = [&](Record& record) {
+    return replay_end(record, generation);
+  };
+  if (generation != 0) co_await ledger_.update(change);
+}
+
 Task<bool> Admission::join() {
   const std::string& name = context_.settings.name;
   const uint64_t launch = context_.settings.launch;

@@ -59,6 +59,8 @@ class Admission {
     news_.notify_all();
   }
 
+  /// Opens the job again, if this worker is started to replay its end and is the first to come.
+  Task<> begin_replay();
   /// Returns true once the ledger's record lists this process in a generation that is new to it,
   /// and false if its job is over. Throws Fenced if another process has taken its place, and
   /// UsageError if another job is running, or the last run is not this worker's to resume. It may

@@ -171,6 +171,10 @@ Duration grace_for_silent(const wire::LedgerRecord& record, const Settings& sett
 Duration registration_window(const wire::LedgerRecord& record,
                              std::span<const wire::Registration> registrations,
                              const Settings& settings) {
+  // All workers are starting again, and the replay would fail without one of them.
+  if (const uint64_t ended = settings.replayed_barrier.generation;
+      ended != 0 && record.generation() == ended + 2)
+    return settings.start_timeout;
   if (continues_job(record, registrations, settings))
     return recovery_window(record, registrations, settings);
   // Finishing this view change would end the previous job. If that job has not ended by itself, its

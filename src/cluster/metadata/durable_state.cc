@@ -172,8 +172,9 @@ Task<> DurableState::give_back_inherited_space() {
 }
 
 Task<> DurableState::finish_run() {
-  if (metadata_.run().state() == wire::Run::FINISHED) co_return;
+  if (metadata_.run().state() == wire::Run::FINISHED && !metadata_.run().has_succeeded()) co_return;
   metadata_.finish_run();
+  metadata_.set_run_succeeded(false);  // The program's end runs again.
   if (prepared()) drop_prepared();
   Task<> replacing = store_->replace_snapshot(metadata_.snapshot(), "");
   co_await replacing;

@@ -204,9 +204,6 @@ class HostLauncher final : LedgerAgent::Workers {
     stage_ = Stage::concluding;
     if (supervisor_.is_drained()) co_return co_await leave_as_drained();
     if (!stopping_) co_await note_ending();
-    if (const std::optional<JobEnd> end = supervisor_.own_end(); end && outcome_.exit_code == 0) {
-      co_await other_hosts_.record_success(*end);
-    }
     // A host that has only just joined needs the ledger too, to learn that the job has succeeded.
     if (outcome_.exit_code == 0 && !stopping_) co_await agent_.update_known_hosts();
     stage_ = Stage::lingering;

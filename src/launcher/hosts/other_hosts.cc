@@ -2,24 +2,32 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "launcher/lost_ledger.h"
 #include "monitoring/display/console.h"
 
 namespace epocharray {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndTally, finished, outdated, has_result)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndVerdict, kind, cause)
+
 namespace {
 
 using namespace std::chrono_literals;
 
-/// It holds the last generation of the latest job that has succeeded on the host of its rank 0.
-constexpr const char* kSuccessKey = "/succeeded";
 /// It gets a new value whenever a host that is left out gets SIGUSR1.
 constexpr const char* kStopKey = "/stop";
-constexpr int kTriesToRecord = 3;
 constexpr Duration kFirstPause = 25ms;
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kQuietWait = 5s;
 constexpr Duration kAnswerLimit = 2s;
 constexpr size_t kSampledHosts = 16;
+
+/// A folder of the ledger's keys, in which each host writes at most one, under its own name.
+std::string folder_of(const JobEnd& end, std::string_view what) {
+  return fmt::format("/ends/{}/{}/", end.barrier.generation, what);
+}
 
 /// Whether the workers of `later` have seen the job commit without those of `earlier`.
 bool has_gone_on_without(const LauncherStatus& later, const LauncherStatus& earlier) {
@@ -40,29 +48,105 @@ bool deny_a_quorum(const std::vector<LauncherStatus>& hosts, const LedgerBinding
 
 }  // namespace
 
-Task<> OtherHosts::record_success(JobEnd end) {
-  for (int tries = 1;; ++tries) {
+Task<EndVerdict> OtherHosts::agree_on_end(JobEnd end, EndTally own, Supervisor::Judge judge) try {
+  const std::vector<std::string> first{end.hosts.front()};
+  if (first.front() == settings_.host) co_return co_await give_verdict(end, own, judge);
+  if (std::ranges::count(end.hosts, settings_.host) != 0) {
+    const Duration patience = own.has_result ? Duration() : settings_.unavailable_timeout;
+    const std::string tally = Json(own).dump();
+    const bool is_told = co_await tell(folder_of(end, "tally"), tally, patience);
+    if (!is_told && !own.has_result) co_return EndVerdict{.cause = "the ledger is out of reach"};
+  }
+  if (own.has_result) co_return judge(own);
+  const std::vector<std::string> verdict = co_await hear_from(first, folder_of(end, "verdict"));
+  co_return Json::parse(verdict.front()).get<EndVerdict>();
+} catch (const std::exception& error) {
+  co_return EndVerdict{.cause = error.what()};
+}
+
+Task<EndVerdict> OtherHosts::give_verdict(JobEnd end, EndTally tally, Supervisor::Judge judge) {
+  std::vector<std::string> others(end.hosts.begin() + 1, end.hosts.end());
+  if (tally.has_result) others.clear();
+  EndVerdict verdict;
+  try {
+    const std::vector<std::string> tallies = co_await hear_from(others, folder_of(end, "tally"));
+    for (const std::string& each : tallies) tally += Json::parse(each).get<EndTally>();
+    verdict = judge(tally);
+  } catch (const std::runtime_error& error) {
+    verdict.cause = error.what();
+  }
+  const bool is_awaited = !others.empty() && verdict.kind != EndVerdict::Kind::failed;
+  const Duration patience = is_awaited ? settings_.unavailable_timeout : Duration();
+  const std::string text = Json(verdict).dump();
+  const bool is_told = co_await tell(folder_of(end, "verdict"), text, patience);
+  if (!is_told) {
+    monitoring::announce(
+        LogLevel::warning,
+        "the ledger is out of reach, so other hosts may not learn how the job ends");
+  }
+  co_return verdict;
+}
+
+Task<bool> OtherHosts::tell(std::string folder, std::string value, Duration patience) {
+  const Time deadline = loop_.now() + patience;
+  // The time may run out while this host is paused, so the first failure never counts.
+  for (bool is_first_try = true;; is_first_try = false) {
     try {
-      co_await env_.write_key(agent_.binding(), kSuccessKey, std::to_string(end.generation));
-      co_return;
-    } catch (const std::exception& error) {
-      if (tries < kTriesToRecord) continue;
-      monitoring::announce(
-          LogLevel::warning,
-          fmt::format("the job has succeeded, but other hosts may not learn that: {}",
-                      error.what()));
-      co_return;
+      co_await env_.write_key(agent_.binding(), folder + settings_.host, value);
+      co_return true;
+    } catch (const std::runtime_error&) {
+      if (!is_first_try && loop_.now() >= deadline) co_return false;
     }
+    co_await sleep(loop_, kFirstPause);
   }
 }
 
-Task<std::optional<bool>> OtherHosts::has_succeeded(JobEnd end) {
-  try {
-    const std::string value = co_await env_.read_key(agent_.binding(), kSuccessKey);
-    co_return value == std::to_string(end.generation);
-  } catch (const std::exception&) {
-    co_return std::nullopt;
+/// The program may work on for hours after the job, so this waits for as long as the launchers of
+/// those hosts say that it does.
+Task<std::vector<std::string>> OtherHosts::hear_from(std::vector<std::string> hosts,
+                                                     std::string folder) {
+  const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
+  const Time began = loop_.now();
+  Time heard_at = began;
+  bool has_explained = false;
+  std::vector<std::string> values;
+  for (Duration pause = kFirstPause; !hosts.empty();
+       pause = std::min(pause * 3 / 2, kLongestPause)) {
+    // One host at a time is watched, since all of them are needed.
+    const std::vector<std::string> watched{hosts.front()};
+    bool has_ended = false, is_working = false;
+    if (pause == kLongestPause) {
+      const std::vector<LauncherStatus> answers = co_await env_.poll(watched, options);
+      has_ended = answers.empty() ? env_.has_refused(watched[0])
+                                  : !answers[0].busy || !shares_ledger(answers[0]);
+      is_working = !has_ended && !answers.empty() && answers[0].job_is_over;
+    }
+    // A launcher writes its key before it ends, so the ledger is asked last.
+    try {
+      const auto keys = co_await env_.read_keys_in(agent_.binding(), folder);
+      std::erase_if(hosts, [&](const std::string& host) {
+        if (keys.contains(host)) values.push_back(keys.at(host));
+        return keys.contains(host);
+      });
+      if (hosts.empty()) break;
+      if (hosts.front() != watched[0]) has_ended = false, is_working = true;
+    } catch (const std::runtime_error&) {
+      has_ended = is_working = false;
+    }
+    if (is_working) heard_at = loop_.now();
+    if (has_ended)
+      throw std::runtime_error(fmt::format("the launcher on {} has failed or was lost", hosts[0]));
+    if (loop_.now() - heard_at >= settings_.unavailable_timeout && pause == kLongestPause) {
+      throw std::runtime_error(
+          fmt::format("there is no word of how the program has ended on {}", hosts[0]));
+    }
+    if (loop_.now() - began >= kQuietWait && !std::exchange(has_explained, true)) {
+      monitoring::announce(LogLevel::info,
+                           fmt::format("waiting for the program to end on {}", hosts[0]));
+    }
+    co_await sleep(loop_, pause);
   }
+  co_return values;
 }
 
 Task<bool> OtherHosts::ask_to_stop() {
@@ -83,40 +167,6 @@ Task<std::optional<bool>> OtherHosts::is_asked_to_stop() {
   }
 }
 
-/// The program may work on for hours after the job, so this waits for as long as that host's
-/// launcher says that it does.
-Task<std::optional<std::string>> OtherHosts::await_rank_zero(JobEnd end) {
-  const std::vector<std::string> hosts{end.rank_zero_host};
-  const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
-  const Time began = loop_.now();
-  Time heard_at = began;
-  bool has_explained = false;
-  for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
-    bool has_ended = false;
-    if (pause == kLongestPause) {
-      const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
-      has_ended = answers.empty() ? env_.has_refused(hosts[0])
-                                  : !answers[0].busy || !shares_ledger(answers[0]);
-      if (!has_ended && !answers.empty() && answers[0].job_is_over) heard_at = loop_.now();
-    }
-    // That launcher records its success before it ends, so the ledger is asked last.
-    const std::optional<bool> succeeded = co_await has_succeeded(end);
-    if (succeeded.value_or(false)) co_return std::nullopt;
-    if (has_ended && succeeded.has_value()) {
-      co_return fmt::format("the launcher on {} has failed or was lost", hosts[0]);
-    }
-    if (loop_.now() - heard_at >= settings_.unavailable_timeout && pause == kLongestPause) {
-      co_return fmt::format("there is no word of how the program has ended on {}", hosts[0]);
-    }
-    if (loop_.now() - began >= kQuietWait && !std::exchange(has_explained, true)) {
-      monitoring::announce(
-          LogLevel::info,
-          fmt::format("waiting for the program to end on {}, which has rank 0", hosts[0]));
-    }
-    co_await sleep(loop_, pause);
-  }
-}
-
 /// The hosts of the ledger's members, and an even sample of all hosts.
 std::vector<std::string> OtherHosts::witnesses() const {
   std::vector<std::string> hosts = hosts_of(agent_.binding().members);
@@ -128,18 +178,19 @@ std::vector<std::string> OtherHosts::witnesses() const {
   return hosts;
 }
 
-/// A launcher that was stopped alone says so too, so none may be at work.
-Task<bool> OtherHosts::has_ended_after(uint64_t generation) {
+/// A launcher that was stopped alone says so too, so none may be at work. Only the hosts of the
+/// latest generation count, since the workers of others may be paused too.
+Task<bool> OtherHosts::has_ended_since(uint64_t generation) {
   const std::vector<std::string> hosts = witnesses();
   const LedgerEnv::PollOptions options{.timeout = kAnswerLimit};
-  const std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
-  bool is_over = false;
-  for (const LauncherStatus& one : answers) {
-    if (!shares_ledger(one) || one.generation <= generation) continue;
-    if (one.is_at_work) co_return false;
-    is_over |= one.job_is_over;
-  }
-  co_return is_over;
+  std::vector<LauncherStatus> answers = co_await env_.poll(hosts, options);
+  std::erase_if(answers, [&](const LauncherStatus& one) {
+    return !shares_ledger(one) || one.host == settings_.host;
+  });
+  for (const LauncherStatus& one : answers) generation = std::max(generation, one.generation);
+  std::erase_if(answers, [&](const LauncherStatus& one) { return one.generation < generation; });
+  co_return std::ranges::any_of(answers, &LauncherStatus::job_is_over) &&
+      std::ranges::none_of(answers, &LauncherStatus::is_at_work);
 }
 
 /// This host's launcher is asked like any other.

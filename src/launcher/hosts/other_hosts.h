@@ -1,4 +1,4 @@
-// What a launcher can't tell from its own workers: whether the program's end has run on rank 0, and
+// What a launcher can't tell from its own workers: whether the program has ended on all hosts, and
 // whether the job may be going on while this host can't reach the ledger.
 #pragma once
 
@@ -14,22 +14,24 @@ class OtherHosts final : public Supervisor::RestOfJob {
   OtherHosts(RealLoop& loop, RealLedgerEnv& env, const LedgerAgent& agent, const Settings& settings)
       : loop_(loop), env_(env), agent_(agent), settings_(settings) {}
 
-  Task<std::optional<std::string>> await_rank_zero(JobEnd end) override;
+  /// The host of rank 0 gathers the other hosts' tallies, and gives them the verdict. Both go
+  /// through the ledger, so that a host which learns of the job's end from there learns the verdict
+  /// too.
+  Task<EndVerdict> agree_on_end(JobEnd end, EndTally own, Supervisor::Judge judge) override;
   Task<std::optional<std::string>> why_give_up(std::string trouble) override;
-  Task<bool> has_ended_after(uint64_t generation) override;
+  Task<bool> has_ended_since(uint64_t generation) override;
   Task<bool> ask_to_stop() override;
   Task<std::optional<bool>> is_asked_to_stop() override;
   /// For a launcher that has waited in vain for the ledger since its start. It has seen no job
   /// running, and may be the start of one whose ports are closed. So silence does not count.
   Task<bool> is_worth_waiting();
 
-  /// Lets `await_rank_zero` succeed on the other hosts. This goes through the ledger, so that a
-  /// host which learns of the job's end from there learns of this too.
-  Task<> record_success(JobEnd end);
-
  private:
-  /// Nothing if the ledger is out of reach.
-  Task<std::optional<bool>> has_succeeded(JobEnd end);
+  /// Writes this host's key in `folder`, and tries for as long as `patience`. False if that fails.
+  Task<bool> tell(std::string folder, std::string value, Duration patience);
+  /// The values that `hosts` write in `folder`. Throws std::runtime_error if one never does.
+  Task<std::vector<std::string>> hear_from(std::vector<std::string> hosts, std::string folder);
+  Task<EndVerdict> give_verdict(JobEnd end, EndTally tally, Supervisor::Judge judge);
   std::vector<std::string> witnesses() const;
   struct Survey {
     std::string at_work;  ///< A host whose workers are running the job, if any says so.

@@ -91,6 +91,15 @@ class RealLedgerEnv::Api final : public EtcdApi {
     co_return reply.contains("kvs") ? etcd::bytes_at(reply["kvs"].at(0), "value") : "";
   }
 
+  Task<std::map<std::string, std::string>> read_keys_in(std::string folder) {
+    const std::string prefix = prefix_ + folder;
+    const Json reply = co_await client_.call("kv/range", etcd::get_all_under(prefix));
+    std::map<std::string, std::string> values;
+    for (const Json& entry : reply.value("kvs", Json::array()))
+      values[etcd::bytes_at(entry, "key").substr(prefix.size())] = etcd::bytes_at(entry, "value");
+    co_return values;
+  }
+
   Task<wire::LedgerRecord> read_record() {
     const std::string bytes = co_await read_etcd_record(client_, prefix_);
     co_return parse_ledger_record(bytes);
@@ -302,6 +311,11 @@ Task<> RealLedgerEnv::write_key(const LedgerBinding& binding, std::string key, s
 
 Task<std::string> RealLedgerEnv::read_key(const LedgerBinding& binding, std::string key) {
   return any_voter_of(binding).read_key(std::move(key));
+}
+
+Task<std::map<std::string, std::string>> RealLedgerEnv::read_keys_in(const LedgerBinding& binding,
+                                                                     std::string folder) {
+  return any_voter_of(binding).read_keys_in(std::move(folder));
 }
 
 Task<wire::LedgerRecord> RealLedgerEnv::read_record(const LedgerBinding& binding) {

@@ -30,6 +30,9 @@ class RealLedgerEnv final : public LedgerEnv {
   /// These throw std::runtime_error.
   Task<> write_key(const LedgerBinding& binding, std::string key, std::string value);
   Task<std::string> read_key(const LedgerBinding& binding, std::string key);
+  /// All keys that begin with `folder`, by the rest of their names.
+  Task<std::map<std::string, std::string>> read_keys_in(const LedgerBinding& binding,
+                                                        std::string folder);
   Task<wire::LedgerRecord> read_record(const LedgerBinding& binding);
 
   void log(LogLevel level, std::string_view message) override;

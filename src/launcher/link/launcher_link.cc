@@ -41,6 +41,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, name, resume_digest, is_own)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, contents, samples, changed_folders,
                                    folders, left_behind, previous_job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate, other_variables)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastBarrier, generation, ranks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobEnd, barrier, hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, blocks_commits, from,
                                    request_folder)
 
@@ -54,7 +56,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
     scrub_bytes_per_s, failure_timeout, save_interval, start_timeout, unavailable_timeout,
     leaves_two_copies, ask_after_epoch, is_marked, mark_series, has_opening, why_only_visits,
-    job_began_at, ended_processes, adapts_timeouts, launcher_port, workers_on_host)
+    job_began_at, ended_processes, replayed_barrier, adapts_timeouts, launcher_port,
+    workers_on_host)
 
 namespace {
 
@@ -88,7 +91,6 @@ Settings settings_in(const char* text) {
 Modules g_modules;  // It is complete before the process joins.
 std::atomic<bool> g_has_left = false;
 std::atomic<bool> g_is_success_denied = false;
-std::atomic<bool> g_has_reported_result = false;
 
 bool has_launcher() {
   // A wrapper script may have closed the descriptor, and one of our files may now have its number.
@@ -209,11 +211,8 @@ void deny_success() { g_is_success_denied = !has_launcher(); }
 bool is_success_denied() { return g_is_success_denied; }
 
 void report_result(const std::string& text) {
-  g_has_reported_result = true;
   if (!send({Report::Kind::result, text})) fmt::print("{}\n", text);
 }
-
-bool has_reported_result() { return g_has_reported_result; }
 
 void report_output(const std::string& file) {
   // A module that the run's first job had not imported is still code.
@@ -266,15 +265,15 @@ void report_commit(bool is_of_phase) {
   if (!is_of_phase && syncs++ == kSyncsOfSetup) send({Report::Kind::keeps_syncing});
 }
 
-void report_leaving() { send({Report::Kind::leaving}); }
+void report_leaving(const std::string& result) { send({Report::Kind::leaving, result}); }
 
-void report_job_end(uint64_t generation, const std::string& rank_zero_host) {
-  send({Report::Kind::job_end, fmt::format("{} {}", generation, rank_zero_host)});
+void report_job_end(const JobEnd& end) {
+  send({Report::Kind::job_end, nlohmann::json(end).dump()});
 }
 
-void report_left(int rank) {
+void report_left() {
   g_has_left = getenv(kSettingsVariable) != nullptr;
-  send({Report::Kind::left, std::to_string(rank)});
+  send({Report::Kind::left});
 }
 
 void report_checkpoint(const std::string& news) { send({Report::Kind::checkpoint, news}); }
@@ -329,6 +328,13 @@ void replace_own_settings(const Settings& settings) {
     const size_t equals = variable.find('=');
     setenv(variable.substr(0, equals).c_str(), variable.substr(equals + 1).c_str(), 1);
   }
+}
+
+std::optional<JobEnd> parse_job_end(std::string_view text) try {
+  JobEnd end = nlohmann::json::parse(text);
+  return end.hosts.empty() ? std::nullopt : std::optional(std::move(end));
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
 }
 
 std::optional<Report> parse_report(std::string_view line) {

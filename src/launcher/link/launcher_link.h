@@ -38,11 +38,20 @@ inline constexpr char kJoinedTwice[] =
     "a worker can join its job only once, and what came after the first program has not run. Use "
     "one `epocharray run` for each program";
 
+/// Follows the cause of a job that fails between its last phase and its workers' exits.
+inline constexpr char kEndIsUnfinished[] =
+    "So the program's last output may be missing, and the first try's files may remain. Once you "
+    "have removed those, --resume runs that part again";
+
+/// A job that has passed its last barrier.
+struct JobEnd {
+  LastBarrier barrier;
+  std::vector<std::string> hosts;  ///< Those of its members, by rank.
+};
+
 /// Hands the launcher a text that it prints last of all on its standard output, with no prefix: a
 /// benchmark's JSON, say. A later one replaces it. Prints it if there is no launcher.
 void report_result(const std::string& text);
-/// Whether this process has called `report_result`.
-bool has_reported_result();
 
 /// Tells the launcher of a file that this process's code comes from (launcher/code_watch.h). If
 /// the process has yet to join, a named module also becomes an input of its run.
@@ -61,15 +70,16 @@ void report_running(uint64_t job_began_at, bool is_visit);
 constexpr const char* kOfVisit = " visit";
 /// Tells the launcher that a sync has returned, as far as that is news to it.
 void report_commit(bool is_of_phase);
-/// Tells the launcher that this worker is about to enter the job's last barrier.
-void report_leaving();
-/// Tells the launcher which generation has passed the last barrier, and where its rank 0 was. It
-/// comes before `report_left` or `retire`.
-void report_job_end(uint64_t generation, const std::string& rank_zero_host);
-/// Tells the launcher that this worker has passed the job's last barrier, with this rank. From then
-/// on no worker is restarted. A worker that does not pass the barrier soon is a straggler: it is
-/// stopped, and its exit does not fail the job.
-void report_left(int rank);
+/// Tells the launcher that this worker is about to enter the job's last barrier. A command that has
+/// saved all of its work may give its `result` here, so that no later loss takes that.
+void report_leaving(const std::string& result = "");
+/// Tells the launcher that the job has passed that barrier. It comes before `report_left` or
+/// `retire`.
+void report_job_end(const JobEnd& end);
+/// Tells the launcher that this worker has passed the job's last barrier, as a member. From then
+/// on no worker is restarted alone. A worker that does not pass the barrier soon is a straggler: it
+/// is stopped, and its exit does not fail the job.
+void report_left();
 /// Tells the launcher that the ledger has been out of reach for --unavailable-timeout. The launcher
 /// then decides whether to give up. False if there is none.
 bool report_no_ledger(const std::string& trouble);
@@ -84,7 +94,7 @@ void report_exit(int code);
 /// The worker's disk has failed. Another process may fare better.
 [[noreturn]] void exit_for_broken_disk(const std::string& cause);
 /// The program must run again from its first line. The launcher starts it again, and does not count
-/// that against --max-restarts.
+/// that against --max-restarts. After `report_left`, all other workers start again too.
 [[noreturn]] void exit_to_start_again(const std::string& why);
 /// The worker was cut off, or came late, and the others have finished the program.
 [[noreturn]] void retire();
@@ -144,5 +154,6 @@ struct Report {
   std::string text;
 };
 std::optional<Report> parse_report(std::string_view line);
+std::optional<JobEnd> parse_job_end(std::string_view text);
 
 }  // namespace epocharray

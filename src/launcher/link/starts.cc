@@ -12,7 +12,6 @@
 
 #include "base/files.h"
 #include "base/hash.h"
-#include "checkpoint/format/names.h"
 #include "launcher/link/command.h"
 
 namespace epocharray {
@@ -187,22 +186,6 @@ void append(const fs::path& folder, const Line& line) {
   if (file && write_all(file.get(), text_of(line))) fdatasync(file.get());
 }
 
-/// The folder of checkpoints knows of failures whose hosts have since lost their disks. One launch
-/// of each run is enough.
-std::vector<Line> failures_marked_in(const fs::path& checkpoints) {
-  std::vector<Line> lines;
-  std::error_code error;
-  for (fs::directory_iterator each(checkpoints, error); each != end(each); each.increment(error)) {
-    if (!each->path().filename().string().starts_with(checkpoint::kSuccessMarkPrefix) ||
-        !each->is_regular_file(error) || lines.size() == kMaxLines) {
-      continue;
-    }
-    Line line{.fate = Fate::failed};
-    if (std::string word; std::ifstream(each->path()) >> word >> line.launch) lines.push_back(line);
-  }
-  return lines;
-}
-
 }  // namespace
 
 std::vector<EarlierLaunch> launches_in(const fs::path& folder) {
@@ -228,8 +211,6 @@ bool note_start(const fs::path& folder, const std::vector<std::string>& program,
   }
   std::vector<Line> known = others;
   known.insert(known.end(), earlier.begin(), earlier.end());
-  std::ranges::copy(failures_marked_in(workers.front().checkpoint.folder),
-                    std::back_inserter(known));
   const std::vector<EarlierLaunch> launches = as_seen_by(now, known);
   const std::string changed = changed_folders(folder, program, workers.front());
   for (Settings& worker : workers) {
@@ -280,10 +261,6 @@ void note_success(const fs::path& folder, const Settings& worker, uint64_t job) 
                   .launch = worker.launch,
                   .fate = Fate::succeeded,
                   .job = job});
-}
-
-void note_failure(const fs::path& folder, const Settings& worker) {
-  append(folder, {key_of(worker.command), worker.launch, Fate::failed});
 }
 
 void note_input_folders(const fs::path& folder, const Settings& worker,

@@ -26,6 +26,7 @@ std::string serialize(wire::LedgerRecord record) {
   lists.mutable_once_drained_hosts()->Swap(record.mutable_once_drained_hosts());
   lists.mutable_identities()->Swap(record.mutable_identities());
   lists.mutable_members()->Swap(record.mutable_members());
+  lists.mutable_last_members()->Swap(record.mutable_last_members());
   lists.mutable_exclusions()->Swap(record.mutable_exclusions());
   lists.mutable_drains()->Swap(record.mutable_drains());
   lists.mutable_launches()->Swap(record.mutable_launches());

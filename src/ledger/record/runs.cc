@@ -24,10 +24,6 @@ constexpr const char* kNothingToResume =
     "there is nothing to resume: this command was stopped here before it had joined a job, and the "
     "run before that has finished. Leave out --resume to start from the first phase, on the arrays "
     "as they are now, or replace it by --resume-changed to go on with the finished run";
-constexpr const char* kFailedOnlyHere =
-    "the run failed on this host after its last phase, and the hosts that opened the store before "
-    "it "
-    "came take the run for finished. To run that part again, add --resume on all hosts";
 constexpr const char* kMayHaveRunAgain =
     "the store has a finished run of this name, which may be the one that was to go on. Nothing "
     "was changed. To run it again, add --start-over on every host";
@@ -183,14 +179,25 @@ bool are_late_hosts(const Record& record, Registrations registrations) {
   });
 }
 
-/// Whether these hosts know that a run is over. Its program goes on after the last barrier,
-/// so hosts that were cut short there don't, unless one is with them that was not.
-bool know_its_end(wire::Run::State state, Registrations registrations) {
-  if (state != wire::Run::FINISHED) return state == wire::Run::FAILED;
+/// Whether a finished run is not known to have succeeded, when these hosts come to begin `next`.
+/// Its program goes on after the last barrier, so only a launcher's mark shows that.
+bool lacks_success(const wire::Run& run, Registrations registrations, const wire::Command& next) {
+  if (run.state() != wire::Run::FINISHED) return false;
   std::set<Fate> fates;
   for (const wire::Registration& each : registrations) fates.insert(Fate{each.fate()});
   fates.erase(Fate::unknown);
-  return fates != std::set{Fate::cut_short};
+  if (fates.contains(Fate::failed)) return true;
+  // Only a success or --start-over lets a start supersede the one before. But a named run is
+  // remembered by its outcome, so it has failed if it was started over in vain.
+  const std::string& name = run.command().name();
+  const bool is_superseded =
+      fates.contains(Fate::superseded) && (name.empty() || name == next.name());
+  if (run.has_succeeded() || fates.contains(Fate::succeeded) || is_superseded) return false;
+  return run.needs_success_mark() || !fates.empty();
+}
+
+bool is_over(const wire::Run& run, Registrations registrations) {
+  return run.state() != wire::Run::UNFINISHED && !lacks_success(run, registrations, run.command());
 }
 
 /// Whether these may be hosts of the saved run's job, brought back with its command line. If that
@@ -201,7 +208,7 @@ bool may_be_coming_back(const Record& record, Registrations registrations,
   const wire::Run& saved = record.saved_run();
   if (!saved.has_command() || !is_same(saved.command(), purpose.command())) return false;
   if (!asks_to_resume(purpose) && record.commit_epoch() > finisher.ask_after_epoch) return true;
-  if (know_its_end(saved.state(), registrations)) return false;
+  if (is_over(saved, registrations)) return false;
   if (start_of(purpose) != Start::over) return start_of(purpose) == Start::plain;
   std::set<std::string_view> machines;
   for (const wire::Registration& each : registrations) machines.insert(each.identity().machine());
@@ -312,27 +319,6 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   *unsaved.Add() = purpose.command();
 }
 
-/// A program goes on after its last barrier, and its run has failed if that part did not succeed.
-/// A named run is remembered by its outcome, so it has failed too if it was started over in vain.
-void note_if_cut_short(wire::Run& saved, Registrations registrations, const wire::Command& next) {
-  const auto some_host_tells = [&](Fate fate) {
-    return absl::c_any_of(
-        registrations, [&](const wire::Registration& each) { return Fate{each.fate()} == fate; });
-  };
-  if (saved.state() != wire::Run::FINISHED) return;
-  const std::string& name = saved.command().name();
-  const bool is_in_doubt =
-      some_host_tells(Fate::cut_short) ||
-      (!name.empty() && name != next.name() && some_host_tells(Fate::superseded));
-  // Without a name, only a success or --start-over lets a start supersede the one before.
-  const bool is_settled = saved.has_succeeded() || some_host_tells(Fate::succeeded) ||
-                          (name.empty() && some_host_tells(Fate::superseded));
-  if (some_host_tells(Fate::failed) || (is_in_doubt && !is_settled)) {
-    saved.set_state(wire::Run::FAILED);
-    saved.clear_has_succeeded();
-  }
-}
-
 /// Hosts that start a job together, with one command line, show which of its inputs are each
 /// host's own.
 void learn_what_differs(Record& record, Registrations registrations, const wire::Purpose& purpose) {
@@ -367,8 +353,8 @@ void make_present(Record& record, Registrations registrations, const Settings& f
   }
   if (choice == Choice::take_up) take_up_saved_run(record, purpose);
   if (choice == Choice::begin || choice == Choice::wait) {
-    if (record.has_saved_run())
-      note_if_cut_short(*record.mutable_saved_run(), registrations, purpose.command());
+    if (lacks_success(record.saved_run(), registrations, purpose.command()))
+      record.mutable_saved_run()->set_state(wire::Run::FAILED);
     begin_run(record, purpose, random);
   }
   if (choice == Choice::relieve) record.set_late_generation(record.generation());
@@ -575,10 +561,6 @@ std::string why_refused(const Record& record, const Settings& settings) {
       !settings.inputs.changed_folders.empty() && !has_job_gone_on_without(record, settings))
     return why_unlike_run(settings.inputs.changed_folders);
   if (may_join(record, settings.launch, purpose)) return "";
-  if (!is_resume && goes_on && saved.has_succeeded() &&
-      fate_in_finished_run(record, settings) == Fate::failed) {
-    return kFailedOnlyHere;
-  }
   if (is_held_to_its_name(settings)) {
     NamedRun run = look_up_own_run(saved, purpose);
     if (run.standing == NamedRun::is_refused) return std::move(run.refusal);
@@ -612,7 +594,7 @@ std::string why_refused(const Record& record, const Settings& settings) {
 
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
   if (choose(record, registrations, finisher) != Choice::wait) return "";
-  if (know_its_end(record.saved_run().state(), registrations)) {
+  if (is_over(record.saved_run(), registrations)) {
     return fmt::format(
         "the store has a {} run of this command, at epoch {}, which may be the one that was to go "
         "on",
@@ -703,6 +685,7 @@ wire::Run run_after_commit(const Record& record) {
   run.set_id(record.run());
   *run.mutable_command() = record.purpose().command();
   *run.mutable_inputs() = record.purpose().inputs();
+  run.set_needs_success_mark(!run.command().is_own() && !run.command().words().empty());
   run.set_started_over(start_of(record.purpose()) == Start::over);
   run.set_repeats(repeated_run(record));
   const wire::Run& last = record.saved_run();

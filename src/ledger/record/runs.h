@@ -62,8 +62,8 @@ bool is_program_beside_run(const wire::LedgerRecord& record);
 /// checkpoint of its first phase would have the run before.
 bool must_commit_beginning(const wire::LedgerRecord& record, const Settings& settings);
 
-/// For an opening, so that all hosts agree on whether anything is left of a finished run. One
-/// host's failure after the last barrier outweighs the success of the others.
+/// For an opening, so that all hosts agree on whether anything is left of a finished run. In a
+/// run of release 0.3.0 or older, one host's failure outweighs the success of the others.
 void note_outcome(std::span<const wire::Offer* const> offers, wire::LedgerRecord& record);
 
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a

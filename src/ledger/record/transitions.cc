@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "ledger/record/drains.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/full_disks.h"
@@ -111,7 +112,7 @@ void close_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) 
     note_old_leases(record, {});
   } else if (!record.members().empty()) {
     confirm_drains(record);
-    record.set_last_rank_zero_machine(member_identity(record, record.members(0)).machine());
+    record.mutable_last_members()->Swap(record.mutable_members());
   }
   record.clear_members();
   record.clear_filled_workers();
@@ -160,6 +161,7 @@ auto natural_order(const wire::Identity& identity) {
 
 void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId reporter) {
   if (record.state() == wire::LedgerRecord::ENDED) record.clear_sick_leaves();
+  record.clear_last_members();
   if (cause.suspected != WorkerId::none && !cause.was_disconnected) {
     record.set_timeout_aborts(record.timeout_aborts() + 1);
   }
@@ -260,11 +262,26 @@ void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure) {
   if (runs_saved_run(record) && record.saved_run().state() != wire::Run::FINISHED) {
     record.mutable_saved_run()->set_state(state_after(failure));
   }
+  const bool has_job_committed = record.has_job_committed();
+  const bool has_visit_committed = record.has_visit_committed();
   close_job(record, failure);
-  if (runs_saved_run(record) && !failure) {
-    *record.mutable_finished_launches() = record.ended_launches();
-    record.clear_unsaved_commands();
-  }
+  if (failure) return;
+  // A replay of the end needs these. Any other job clears them.
+  record.set_has_job_committed(has_job_committed);
+  record.set_has_visit_committed(has_visit_committed);
+  if (!runs_saved_run(record)) return;
+  record.mutable_saved_run()->clear_has_succeeded();
+  *record.mutable_finished_launches() = record.ended_launches();
+  record.clear_unsaved_commands();
+}
+
+bool replay_end(wire::LedgerRecord& record, uint64_t generation) {
+  if (record.generation() != generation + 1 || record.last_members().empty()) return false;
+  EA_CHECK(record.state() == wire::LedgerRecord::ENDED && record.launches().empty());
+  record.mutable_members()->Swap(record.mutable_last_members());
+  record.mutable_launches()->Swap(record.mutable_ended_launches());
+  start_view_change(record, {ErrorKind::epoch_aborted, "the program's end is replayed"});
+  return true;
 }
 
 void turn_away(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,

@@ -4,6 +4,7 @@
 //     finish_view_change   OPEN -> RUNNING      the members are fixed
 //     commit               RUNNING -> RUNNING   or -> OPEN, if joiners or drains are waiting
 //     end_job              any state -> ENDED
+//     replay_end           ENDED -> OPEN        the job that has just ended runs its end again
 //     turn_away            OPEN -> ENDED
 //     take_back            any state -> OPEN    a displaced job returns
 #pragma once
@@ -34,6 +35,10 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest = fal
 
 /// Ends the job: cleanly, with all members at the last barrier, or else for `failure`.
 void end_job(wire::LedgerRecord& record, const std::optional<Cause>& failure);
+
+/// Takes back a clean `end_job`, and starts a view change that waits for the same members. Returns
+/// false, and changes nothing, unless the end of `generation` is the record's last change.
+bool replay_end(wire::LedgerRecord& record, uint64_t generation);
 
 /// Ends the launches of `registrations` for `cause`, and leaves the saved run as it is.
 void turn_away(wire::LedgerRecord& record, std::span<const wire::Registration> registrations,

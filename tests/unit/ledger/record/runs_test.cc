@@ -55,6 +55,12 @@ class Runs : public testing::Test {
     return record_.run();
   }
 
+  /// Ends the job, and does what the next opening does with its launchers' marks.
+  void succeed() {
+    end_job(record_, std::nullopt);
+    record_.mutable_saved_run()->set_has_succeeded(true);
+  }
+
   bool must_wait(const Hosts& hosts) const {
     return !why_wait(record_, hosts, settings_of(hosts[0])).empty();
   }
@@ -99,7 +105,7 @@ TEST_F(Runs, AnotherCommandMayOnlyReadBesideAnUnfinishedRun) {
   EXPECT_FALSE(may_commit(kOurs, Start::plain));
   EXPECT_FALSE(may_commit(kOther + 1, Start::plain, /*is_own=*/true));
   admit(start({1, 2, 3}, kOurs, Start::resume));
-  end_job(record_, std::nullopt);
+  succeed();
   EXPECT_TRUE(may_commit(kOther + 1, Start::plain, /*is_own=*/true));
 }
 
@@ -115,7 +121,7 @@ TEST_F(Runs, AnUnfinishedRunIsStartedOverOnlyIfThatIsAskedFor) {
 TEST_F(Runs, ARunThatHasFinishedOrFailedIsStartedAnew) {
   for (const auto& end : {std::optional<Cause>(), {Cause{ErrorKind::job_failed, "oops"}}}) {
     const uint64_t run = save();
-    end_job(record_, end);
+    end ? end_job(record_, end) : succeed();
     EXPECT_NE(admit(start({1, 2, 3}, kOurs)), run);
   }
 }
@@ -176,7 +182,7 @@ TEST_F(Runs, AnotherCommandResumesOnlyIfThatIsAskedFor) {
 
 TEST_F(Runs, AStartThatSavedNothingIsResumedFromItsFirstPhase) {
   const uint64_t run = save();
-  end_job(record_, std::nullopt);
+  succeed();
   for (const uint64_t command : {kOurs, kOther}) admit(start({1, 2, 3}, command));
   for (const uint64_t command : {kOurs, kOther}) {
     EXPECT_NE(admit(start({1, 2, 3}, command, Start::resume)), run);
@@ -286,7 +292,7 @@ TEST_F(Runs, OtherValuesResumeARunOnlyIfThatIsAskedFor) {
   EXPECT_TRUE(may_join_now(third));
 }
 
-TEST_F(Runs, AFinishedRunIsStartedAnewUnlessItsHostsWereOnlyCutShort) {
+TEST_F(Runs, AFinishedRunIsStartedAnewOnlyIfAHostHasSeenItSucceed) {
   save();
   end_job(record_, std::nullopt);
   const auto waits = [&](std::vector<Fate> fates) {
@@ -298,7 +304,13 @@ TEST_F(Runs, AFinishedRunIsStartedAnewUnlessItsHostsWereOnlyCutShort) {
   EXPECT_TRUE(waits({Fate::unknown, Fate::cut_short}));
   EXPECT_FALSE(waits({Fate::cut_short, Fate::succeeded}));
   EXPECT_FALSE(waits({Fate::cut_short, Fate::superseded}));
+  EXPECT_TRUE(waits({Fate::unknown, Fate::unknown}));
+
+  record_.mutable_saved_run()->clear_needs_success_mark();  // As release 0.3.0 has left it.
   EXPECT_FALSE(waits({Fate::unknown, Fate::unknown}));
+  EXPECT_FALSE(waits({Fate::cut_short, Fate::succeeded}));
+  EXPECT_TRUE(waits({Fate::unknown, Fate::cut_short}));
+  EXPECT_TRUE(waits({Fate::failed, Fate::succeeded}));
 }
 
 TEST_F(Runs, AResumeThatFinishesWithoutACommitOutdatesAnUnsavedStart) {

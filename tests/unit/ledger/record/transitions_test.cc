@@ -69,6 +69,26 @@ TEST_F(Transitions, OnlyAJobThatFailedLeavesOldLeasesToTheNext) {
   EXPECT_EQ(record_.old_lease_ms(), 0U);
 }
 
+TEST_F(Transitions, AReplayOfTheEndGoesOnWithTheSameJobAndWaitsForItsMembers) {
+  commit(record_, 0);
+  const wire::LedgerRecord running = record_;
+  wire::LedgerRecord failed = record_;
+  end_job(failed, Cause{ErrorKind::job_failed, "oops"});
+  EXPECT_FALSE(replay_end(failed, running.generation()));
+
+  end_job(record_, std::nullopt);
+  EXPECT_FALSE(replay_end(record_, running.generation() - 1));
+  ASSERT_TRUE(replay_end(record_, running.generation()));
+  EXPECT_FALSE(replay_end(record_, running.generation())) << "only the first worker opens the job";
+  EXPECT_EQ(record_.state(), wire::LedgerRecord::OPEN);
+  EXPECT_EQ(record_.members_size(), running.members_size());
+  EXPECT_TRUE(record_.has_job_committed());
+  for (const uint64_t launch : running.launches())
+    EXPECT_TRUE(is_of_job(record_, launch) && !is_retired(record_, launch));
+  reassemble(record_, registrations_);
+  EXPECT_EQ(record_.run(), running.run());
+}
+
 TEST_F(Transitions, ALaunchStaysRetiredUntilANewerOneHasItsLauncherId) {
   const uint64_t elsewhere = uint64_t{1} << 32;
   for (uint64_t job = 1; job <= 9; ++job) {

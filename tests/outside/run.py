@@ -54,10 +54,6 @@ def drive(cluster, start, names):
     cluster.note("exits", run="the job", codes=cluster.await_exits())
 
 
-def has_a_member(cluster):
-    return any((host.own_folder / "etcd" / "member").exists() for host in cluster.hosts)
-
-
 def follow_up(cluster):
     """The store outlives the job: both copies are sound, and it can lose a disk even now."""
     def run(name, program, *options):
@@ -71,7 +67,8 @@ def follow_up(cluster):
     cluster.random.choice(cluster.hosts).wipe()
     for host in cluster.hosts:
         host.boot()
-    options = ["--rebuild-ledger"] if len(cluster.hosts) == 2 and not has_a_member(cluster) else []
+    # After a power loss, the only witness can't show that its disk has not been put back.
+    options = ["--rebuild-ledger"] if len(cluster.hosts) == 2 else []
     run("a second job, less one disk", cluster.client("second"), *options)
     for host in cluster.hosts[:0 if cluster.shape.style == "passes" else 2]:
         export_alone(cluster, host, may_refuse=len(cluster.hosts) > 2)

@@ -433,7 +433,8 @@ class Job : public Accumulating {
   /// Handles from `on` end with the epoch, so take new ones afterwards. The program may have caught
   /// the EpochAborted of an old handle. So if one has thrown in this epoch, this rolls it back too.
   /// The same holds after a sync that has thrown UsageError.
-  /// It throws any error that retrying would not cure, if the program has not seen that yet.
+  /// It throws each error since the last commit that retrying would not cure and that the program
+  /// has not seen yet, even if this worker was restarted after it.
   ///
   /// Also call it once after setting up the arrays, before the first step. Without that, a resume
   /// can't tell the setup's drops and resizes from a step's, and throws UsageError if it meets one.

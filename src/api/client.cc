@@ -260,14 +260,23 @@ wire::Outcome Client::run_phase(std::string_view name, const Body& body, Uses us
     // An exception from `skip_if_saved` is not counted as a failed phase. If it were, it could be
     // mistaken for a failure that the saved run had at this place.
     std::optional<wire::Outcome> outcome = skip_if_saved(name);
-    if (!outcome && uses == Uses::contents && is_remake_due()) {
+    if (outcome) return std::move(*outcome);
+    replay_.count_failure_of([&] { throw_missed_failure(); });
+    if (uses == Uses::contents && is_remake_due()) {
       if (runtime_.save_gate().is_in_use()) throw RemakeDue();
       remake_if_due();
       continue;
     }
-    if (!outcome) replay_.count_failure_of([&] { outcome = try_phase(name, body); });
+    replay_.count_failure_of([&] { outcome = try_phase(name, body); });
     if (outcome) return std::move(*outcome);
   }
+}
+
+/// Unsaved phases make no commits, so the failures since the last one may be those of any phase.
+void Client::throw_missed_failure() {
+  runtime_.enter([&](Worker& worker) {
+    unsaved_ ? worker.skip_missed_failures() : worker.throw_missed_failure();
+  });
 }
 
 std::optional<wire::Outcome> Client::skip_if_saved(std::string_view name) {
@@ -541,6 +550,8 @@ void Client::recover() {
     throw;
   }
   with_told_ranks(&ToldRanks::begin_own_attempt);
+  // The program may make this call outside its handlers. Its first sync throws instead.
+  if (!ends_setup) throw_missed_failure();
 }
 
 /// The program may have caught an old handle's EpochAborted, or the refusal of a sync, in an epoch

@@ -179,6 +179,7 @@ class Client {
   std::optional<wire::Outcome> try_epoch(std::string_view name, const Body& epoch);
   void count_commit(const std::function<void()>& apply);
   std::optional<wire::Outcome> skip_if_saved(std::string_view name);
+  void throw_missed_failure();
   std::string iterate(const Replay::Loop& open, const PhaseLoop& loop, bool is_entry);
   std::optional<wire::Outcome> try_phase(std::string_view name, const Body& body);
   bool abort_for_current_exception(std::string_view phase);

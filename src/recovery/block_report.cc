@@ -47,6 +47,8 @@ void merge_reports(wire::BlockReport& into, const wire::BlockReport& other) {
   into.mutable_holdings()->MergeFrom(other.holdings());
   into.mutable_disks()->MergeFrom(other.disks());
   into.set_job_began_at(std::min(into.job_began_at(), other.job_began_at()));
+  if (other.failures().count() > into.failures().count())
+    *into.mutable_failures() = other.failures();
 }
 
 Task<wire::BlockReport> exchange(Rounds& rounds, wire::Round::Kind round, wire::BlockReport mine) {
@@ -100,9 +102,11 @@ uint64_t room_of(const Store& store, const Roster& roster, WorkerId self, uint64
 
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
-                                               bool is_old, Epoch job_began_at, DiskSpace space) {
+                                               bool is_old, Epoch job_began_at, DiskSpace space,
+                                               wire::Failures failures) {
   wire::BlockReport mine = report_of(map, held, self, is_old);
   mine.set_job_began_at(raw(job_began_at));
+  *mine.mutable_failures() = std::move(failures);
   mine.set_extent_bytes(uint64_t{kExtentBlocks} * space.block_bytes);
   wire::BlockReport::Disk& disk = *mine.add_disks();
   disk.set_worker(raw(self));

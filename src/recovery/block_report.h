@@ -29,10 +29,11 @@ struct DiskSpace {
 
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one
 /// has as of the last commit, in ascending order. A disk `is_old` if it has other blocks instead.
-/// The result has the earliest `job_began_at` of all members.
+/// The result has the earliest `job_began_at` of all members, and their longest list of failures.
 Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMap& map,
                                                std::span<const ExtentId> held, WorkerId self,
-                                               bool is_old, Epoch job_began_at, DiskSpace space);
+                                               bool is_old, Epoch job_began_at, DiskSpace space,
+                                               wire::Failures failures);
 
 /// Before an old disk is erased, the others read their copies of the extents that the map gives it.
 /// If one has no intact copy, this says so, since that disk may have all that is left of it.

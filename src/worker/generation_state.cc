@@ -201,8 +201,10 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   const DiskSpace space{
       room_of(store, roster_, self(), context_.settings.disk_bytes, observer_.free_disk_bytes()),
       store.bytes_in_use(), last_commit.block_bytes()};
-  const wire::BlockReport holdings = co_await exchange_block_reports(
-      rounds_, last_commit.map(), held, self(), is_old, began_at, space);
+  const wire::BlockReport holdings =
+      co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old, began_at,
+                                      space, observer_.failures.since(stamp().epoch));
+  observer_.failures.learn(holdings.failures());
   durable_state_.note_job_began_by(Epoch{holdings.job_began_at()});
   const auto lay_out = [&](const Metadata& commit) {
     layout_.emplace(commit.map(), roster_, record.copies(), &commit.derived()).amend(holdings);

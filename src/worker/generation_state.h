@@ -10,6 +10,7 @@
 #include "commit/sync_steps.h"
 #include "recovery/catch_up.h"
 #include "recovery/scrubber.h"
+#include "worker/failure_log.h"
 
 namespace epocharray {
 
@@ -24,6 +25,7 @@ class GenerationState {
     std::function<void(std::exception_ptr)> disk_failed;
     SyncObserver& sync_observer;
     std::function<uint64_t()> free_disk_bytes;  ///< As in Worker::Hooks.
+    FailureLog& failures;
   };
 
   /// The ledger's record must list this worker.

@@ -131,9 +131,9 @@ Task<> Worker::open() {
 }
 
 Task<> Worker::serve_generation() {
-  GenerationState::Observer observer{[this] { on_change(); },
-                                     [this](const std::exception_ptr& error) { stop_for(error); },
-                                     *hooks_.sync_observer, hooks_.free_disk_bytes};
+  GenerationState::Observer observer{
+      [this] { on_change(); }, [this](const std::exception_ptr& error) { stop_for(error); },
+      *hooks_.sync_observer, hooks_.free_disk_bytes, abort_state_.failures()};
   // A disk that is at the last commit has prepared every commit so far, and each of those has
   // dropped its changed blocks from the cache. Otherwise any cached block may be stale.
   if (!durable_state_->has_last_commit(ledger_.record())) {
@@ -175,7 +175,9 @@ void Worker::drop_connections_to_former_members() {
   }
   seams_.network.keep_only(staying);
   peer_processes_ = processes_of(ledger_.record());
-  if (served_ == Generation{}) joined_older_workers_ = !staying.empty();
+  if (served_ != Generation{} || staying.empty()) return;
+  joined_older_workers_ = true;
+  abort_state_.failures().fall_behind();
 }
 
 /// Ends the generation, learns from the ledger whether its last epoch committed, and sets the cause
@@ -290,6 +292,7 @@ void Worker::set_abort_cause(bool has_commit) {
       abort_cause.kind == ErrorKind::out_of_disk ||
       (abort_cause.kind == ErrorKind::data_unavailable && record.commit_epoch() == 0);
   if (!has_commit && !(is_own_generations && has_job_stayed)) {
+    abort_state_.failures().fall_behind();
     abort_cause = {ErrorKind::fenced,
                    fmt::format("the job has gone on to epoch {} without worker {}",
                                record.commit_epoch(), context_.settings.name)};
@@ -298,8 +301,8 @@ void Worker::set_abort_cause(bool has_commit) {
     return on_change();
   } else {
     context_.counters.add(Counter::aborts);
-    // If later generations have ended too, the recorded cause is theirs. It is no reason not to
-    // retry the epoch of this generation.
+    // If later generations have ended too, the recorded cause is theirs. The next block report
+    // tells of the failures among them.
     if (!is_own_generations) abort_cause.kind = ErrorKind::epoch_aborted;
   }
   interrupt(std::move(abort_cause));
@@ -310,6 +313,10 @@ void Worker::interrupt(Cause abort_cause) {
   if (abort_cause.kind == ErrorKind::fenced) {
     context_.counters.add(Counter::fenced);
     context_.log(LogLevel::warning, abort_cause.message);
+  }
+  if (!abort_cause.worth_retrying()) {
+    abort_state_.failures().add(abort_cause, Epoch{ledger_.record().commit_epoch()});
+    abort_cause.kind = ErrorKind::epoch_aborted;
   }
   abort_state_.pass(std::move(abort_cause));
   on_change();
@@ -497,6 +504,22 @@ Task<Worker::RankInfo> Worker::recover() {
                      ledger_.record().has_job_committed()};
 }
 
+void Worker::throw_missed_failure() {
+  if (!abort_state_.failures().catch_up()) return;
+  const Cause cause{ErrorKind::epoch_aborted,
+                    fmt::format("worker {} has missed an error", context_.settings.name)};
+  if (generation_state_) generation_state_->abort(cause);
+  abort_state_.pass(cause);
+  on_change();
+  abort_state_.throw_if_any();
+}
+
+void Worker::skip_missed_failures() {
+  FailureLog& failures = abort_state_.failures();
+  if (failures.has_due() || !failures.catch_up()) return;
+  while (failures.has_due()) failures.take_due();
+}
+
 bool Worker::holds_checkouts(Reads reads) const {
   if (memory_->write_buffers.is_in_use()) return true;
   return reads == Reads::go_on ? operations_ > reads_through_syncs_
@@ -518,6 +541,7 @@ bool Worker::try_begin_sync(wire::Outcome& contribution, Reads reads) {
 
 Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Duration patience) {
   co_await wait_for_lease();
+  throw_missed_failure();
   const uint64_t commits = durable_state_->commits();
   const Time deadline = context_.loop.now() + patience;
   while (!try_begin_sync(contribution, reads)) {

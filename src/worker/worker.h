@@ -1,7 +1,6 @@
 // One worker, as coroutines on a loop: all of epocharray but the threads and the real I/O.
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "cluster/membership/admission.h"
@@ -59,18 +58,14 @@ class AbortState {
   bool is_stopped() const { return stopped_by_ != nullptr; }
   std::string why_stopped() const { return cause_of(stopped_by_).message; }
 
-  /// Replaces the previous cause, unless that one must not be retried and the program has not seen
-  /// it yet. The program must hear of every phase that has failed, or it would fall out of step. So
-  /// another worker's exception then waits for its turn. A failure that was thrown stands until the
-  /// program begins to recover, since the phase that it ends may still be running.
-  void pass(Cause abort_cause) {
-    if (later_failures_.empty() && !has_unseen_failure()) {
-      if (!has_failure() || is_recovering_) return set(std::move(abort_cause));
-      if (!abort_cause.worth_retrying()) later_failures_.push_back(std::move(abort_cause));
-    } else if (abort_cause.kind == ErrorKind::job_failed &&
-               later_failures_.size() < kMaxLaterFailures) {
-      later_failures_.push_back(std::move(abort_cause));
-    }
+  FailureLog& failures() { return failures_; }
+
+  /// Replaces the previous cause with the next failure that is due, or else with `retryable`. But a
+  /// failure stands until the program has seen it and begins to recover, since the phase that it
+  /// ends may still be running.
+  void pass(Cause retryable) {
+    if (has_failure() && !is_recovering_) return;
+    set(failures_.has_due() ? failures_.take_due() : std::move(retryable));
   }
   void stop(std::exception_ptr error) { stopped_by_ = std::move(error); }
 
@@ -82,18 +77,13 @@ class AbortState {
   }
   /// Throws only what a recovery must not pass over.
   void throw_unless_recoverable() {
-    if (!has_unseen_failure() && !later_failures_.empty()) {
-      set(std::move(later_failures_.front()));
-      later_failures_.pop_front();
-    }
+    if (!has_unseen_failure() && failures_.has_due()) set(failures_.take_due());
     if (stopped_by_ || has_unseen_failure()) throw_if_any();
     is_recovering_ = true;
   }
   void recovered() { abort_cause_.reset(); }
 
  private:
-  static constexpr size_t kMaxLaterFailures = 1024;
-
   void set(Cause abort_cause) {
     abort_cause_ = std::move(abort_cause);
     was_thrown_ = false;
@@ -104,7 +94,7 @@ class AbortState {
   std::optional<Cause> abort_cause_ = Cause{ErrorKind::fenced, "this worker has not joined yet"};
   bool was_thrown_ = true;
   bool is_recovering_ = false;  // From `abort_cause_`.
-  std::deque<Cause> later_failures_;
+  FailureLog failures_;
   std::exception_ptr stopped_by_;
 };
 
@@ -176,6 +166,12 @@ class Worker {
   /// Waits until the job runs; the first call joins it. Throws what makes that impossible, or an
   /// abort cause that must not be retried and has not been thrown yet.
   Task<RankInfo> recover();
+  /// Call it when the program has caught up with the last commit; `sync` does. If this worker has
+  /// missed failures since then, it aborts the epoch and throws the first. `recover` throws the
+  /// rest.
+  void throw_missed_failure();
+  /// In place of that, just after `recover`, if the program learns of failures in another way.
+  void skip_missed_failures();
 
   /// Runs `operation(attempt)` under a valid lease, and returns its result. If the generation ends
   /// meanwhile, the operation is cancelled and the abort cause thrown.

@@ -87,6 +87,7 @@ Task<bool> Client::try_attempt(const Body& body) {
   Cause failure;
   try {
     contribution_.Clear();
+    worker_.throw_missed_failure();
     for (const wire::Edit& creation : replay_->deferred()) {
       co_await edit(creation.kind(), creation.array());
     }

@@ -103,10 +103,8 @@ class RawArray {
   std::vector<Checkout<std::byte>> write_batch(std::span<const Range> ranges) const;
   std::vector<Checkout<std::byte>> overwrite_batch(std::span<const Range> ranges) const;
 
-  /// Copies of any length, starting at record `first`. A put that throws Overlap or UsageError
-  /// changes no byte. Each call needs one block of the cache that is not pinned, or it throws
-  /// CacheExhausted at its start. If other threads pin the last one while a put is under way, the
-  /// epoch's phase or sync fails too.
+  /// Copies of any length, starting at record `first`. A put that throws Overlap, UsageError or
+  /// CacheExhausted changes no byte. Each call needs one block of the cache that is not pinned.
   void get(std::uint64_t first, std::span<std::byte> into) const;
   void put(std::uint64_t first, std::span<const std::byte> from) const;
   /// These two are for a write that takes several calls. `claim` takes all of the ranges for this

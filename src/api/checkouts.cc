@@ -5,6 +5,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "api/client.h"
 
 namespace epocharray {
@@ -145,6 +147,15 @@ bool detail::ReadGuard::refuses(const Attempt& attempt) const {
 void detail::check_cache_has_room(Target target) {
   target.array.client->runtime().change<void>(target.attempt, [](Attempt& attempt) -> Task<> {
     const Buffer frame = co_await attempt.view().allocate();
+  });
+}
+
+void detail::write_past_cache(Target target, Range range, std::span<const std::byte> from) {
+  std::vector<uint64_t> indices(range.size());
+  std::iota(indices.begin(), indices.end(), range.begin);
+  ScatterOrder order(indices);
+  target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+    return attempt.access().scatter(target.array.id, order, from);
   });
 }
 
@@ -307,19 +318,27 @@ bool RawArray::cached(uint64_t record) const {
 
 void RawArray::discard(Range range) const {
   const Target target = for_discarding(state_, attempt_, range);
-  // Only a part of a block needs a frame.
-  const bool needs_frame_late = range.end % target.array.records_per_block != 0 &&
-                                target.array.end_of_blocks(range.begin, 1, range.end) < range.end;
-  if (needs_frame_late) check_cache_has_room(target);
-  try {
-    target.array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
-      return attempt.access().discard(target.array.id, range);
-    });
-  } catch (const CacheExhausted& error) {
-    if (needs_frame_late) note_torn_write(error.what());
-    throw;
+  const ArrayState& array = target.array;
+  const auto discard_part = [&](Range part) {
+    array.client->runtime().change<void>(
+        target.attempt, [&](Attempt& attempt) { return attempt.access().discard(array.id, part); });
+  };
+  // Only a part of a block needs a frame, so only the last one can lack it halfway.
+  const Range last{range.end - range.end % array.records_per_block, range.end};
+  if (last.empty() || last.begin <= range.begin) {
+    discard_part(range);
+  } else {
+    check_cache_has_room(target);
+    array.client->runtime().change<void>(
+        target.attempt, [&](Attempt& attempt) { return attempt.access().claim(array.id, range); });
+    discard_part({range.begin, last.begin});
+    try {
+      discard_part(last);
+    } catch (const CacheExhausted&) {
+      write_past_cache(target, last, std::vector<std::byte>(last.size() * array.info.record_bytes));
+    }
   }
-  if (!range.empty()) target.array.client->rules().note_write();
+  if (!range.empty()) array.client->rules().note_write();
 }
 
 }  // namespace epocharray

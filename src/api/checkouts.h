@@ -74,6 +74,9 @@ class ReadGuard {
 /// For a change of several blocks, which must not fail halfway. Throws CacheExhausted if the
 /// program has pinned every frame.
 void check_cache_has_room(Target target);
+/// Writes records of one block as a scatter does, which is slow but needs no frame. It lets such a
+/// change go on if other threads have since pinned every frame.
+void write_past_cache(Target target, Range range, std::span<const std::byte> from);
 
 /// As KeptReads::wants_single_reads. If it does, this returns the size of the ranges.
 std::optional<size_t> wants_single_reads(const ArrayState& array, std::span<const Range> ranges);

@@ -239,18 +239,18 @@ void RawArray::put(uint64_t first, std::span<const std::byte> from) const {
   for (uint64_t record = first; record < range.end;) {
     const Range part{record, array.end_of_blocks(record, window, range.end)};
     const size_t record_bytes = array.info.record_bytes;
+    const auto bytes = from.subspan((record - first) * record_bytes, part.size() * record_bytes);
     try {
       // The first block may be pinned, and so have a frame where the next gets none.
       if (record == first && window == 1) check_cache_has_room(target);
-      put_records(target, part,
-                  from.subspan((record - first) * record_bytes, part.size() * record_bytes));
-      record = part.end;
-    } catch (const CacheExhausted& error) {
+      put_records(target, part, bytes);
+    } catch (const CacheExhausted&) {
       // The program's own checkouts may have left fewer frames.
       if (std::exchange(window, 1) != 1) continue;
-      if (record != first) note_torn_write(error.what());
-      throw;
+      if (record == first) throw;
+      write_past_cache(target, part, bytes);
     }
+    record = part.end;
   }
 }
 

@@ -70,6 +70,41 @@ TEST(Errors, PinningTooMuchIsRefusedAtOnceAndTheEpochGoesOn) {
   EXPECT_TRUE(holds(array, all_of(array), 1));
 }
 
+TEST(Errors, APutOrDiscardIsAllOrNothingWhileAnotherThreadFillsTheCache) {
+  Job job = Job::join();
+  const Words array = array_of_extents(job, "a", job.size()),
+              other = array_of_extents(job, "b", 32);
+  const Range part = part_of(array, job.rank(), job.size()), mine{part.begin + 1, part.end - 1};
+  std::jthread hog([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::vector<Checkout<const uint64_t>> held;
+      try {
+        for (uint64_t index = 0;; index += job.block_bytes() / sizeof(uint64_t))
+          held.push_back(other.read({index, index + 1}));
+      } catch (const CacheExhausted&) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+    }
+  });
+  const auto tries = [](const auto& call) {
+    try {
+      return call(), true;
+    } catch (const CacheExhausted&) {
+      return false;
+    }
+  };
+  std::vector<uint64_t> found(mine.size());
+  for (uint64_t round = 1, saved = 0; round <= 100; ++round) {
+    const std::vector<uint64_t> words(mine.size(), round % 2 * round);
+    if (tries([&] { words[0] == 0 ? array.discard(mine) : array.put(mine.begin, words); }))
+      saved = words[0];
+    while (!tries([&] { array.get(mine.begin, found); })) std::this_thread::yield();
+    ASSERT_EQ(std::ranges::count(found, saved), found.size()) << "in round " << round;
+  }
+  hog = {};
+  job.sync();
+}
+
 TEST(Errors, MisusedArraysSayHow) {
   Job job = Job::join();
   const Words array = job.array<uint64_t>("a", 10'000);

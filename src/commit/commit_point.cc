@@ -10,7 +10,7 @@ namespace {
 
 using Tolerance = Ledger::Tolerance;
 
-constexpr int kMachinesForTolerance = 3;
+constexpr size_t kMachinesForTolerance = 3;
 /// Long enough for a launcher to start a member of the ledger, and for that member to catch up.
 constexpr Duration kVoterTimeout = std::chrono::seconds(20);
 constexpr Duration kQuietWait = std::chrono::seconds(2);
@@ -19,12 +19,15 @@ constexpr Duration kLongestPoll = std::chrono::milliseconds(50);
 }  // namespace
 
 CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation generation,
-                         int machines)
+                         MachineNames& lacking_voter)
     : context_(context),
       ledger_(ledger),
       generation_(generation),
-      machines_(machines),
-      view_change_started_by_(ledger.generation_seen_at()) {}
+      lacking_voter_(lacking_voter),
+      view_change_started_by_(ledger.generation_seen_at()) {
+  for (const wire::Machine& machine : machines_of_members(ledger.record()))
+    machines_.insert(machine.name());
+}
 
 void CommitPoint::plan(Epoch prepared, uint64_t map_digest, bool is_guest) {
   planned_ = [this, prepared, map_digest, is_guest](wire::LedgerRecord& record) {
@@ -100,7 +103,8 @@ Task<> CommitPoint::wait_for_fault_tolerance() {
   const Settings& settings = context_.settings;
   const std::string problem = "the ledger would not survive the loss of another machine";
   for (bool has_explained = false;;) {
-    const Tolerance tolerance = co_await ledger_.fault_tolerance(machines_);
+    const Tolerance tolerance =
+        co_await ledger_.fault_tolerance(static_cast<int>(machines_.size()));
     if (may_commit_with(tolerance)) break;
     const Duration waited = context_.loop.now() - began;
     if (waited >= settings.unavailable_timeout) {
@@ -120,21 +124,25 @@ Task<> CommitPoint::wait_for_fault_tolerance() {
 }
 
 /// Workers can be in the job before their machine has a voter, so the commit waits for that voter.
-/// It does not wait for ever, because the machine may be unable to run a voter.
+/// It does not wait for ever, because the machine may be unable to run a voter, as on a full disk.
+/// Nor does it wait again for the same machines, or each abort would cost that time.
 ///
 /// Machines join only between generations. So if the ledger is `growing` after this generation's
 /// first commit, it has lost a voter. It is safe enough while it replaces that voter.
 bool CommitPoint::may_commit_with(Tolerance tolerance) {
   if (tolerance == Tolerance::not_yet) return false;
+  if (tolerance == Tolerance::enough && lacking_voter_ == machines_) lacking_voter_.clear();
   if (tolerance == Tolerance::enough || (tolerance == Tolerance::growing && !is_first_commit_)) {
     lacks_voter_since_.reset();
     return true;
   }
-  if (machines_ < kMachinesForTolerance) return true;
+  if (machines_.size() < kMachinesForTolerance || lacking_voter_ == machines_) return true;
   const Time now = context_.loop.now();
   if (!lacks_voter_since_) lacks_voter_since_ = now;
   const Duration unavailable_timeout = context_.settings.unavailable_timeout;
-  return now - *lacks_voter_since_ >= std::min(kVoterTimeout, unavailable_timeout / 2);
+  if (now - *lacks_voter_since_ < std::min(kVoterTimeout, unavailable_timeout / 2)) return false;
+  lacking_voter_ = machines_;
+  return true;
 }
 
 Task<> CommitPoint::end_job() {

@@ -4,13 +4,16 @@
 #include <optional>
 
 #include "ledger/record/ledger_client.h"
+#include "ledger/record/quorum.h"
 
 namespace epocharray {
 
 class CommitPoint {
  public:
-  /// Construct it after seeing the view change finish. The generation has `machines` machines.
-  CommitPoint(Context& context, LedgerClient& ledger, Generation generation, int machines);
+  /// Construct it after seeing the view change finish. `lacking_voter` outlasts generations, and
+  /// has the machines of the last one that waited in vain for a voter.
+  CommitPoint(Context& context, LedgerClient& ledger, Generation generation,
+              MachineNames& lacking_voter);
 
   /// Says what `commit` will write. Call it while the workers prepare.
   void plan(Epoch prepared, uint64_t map_digest, bool is_guest);
@@ -34,7 +37,8 @@ class CommitPoint {
   Context& context_;
   LedgerClient& ledger_;
   const Generation generation_;
-  const int machines_;
+  MachineNames machines_;  // Those that stay.
+  MachineNames& lacking_voter_;
   const Time view_change_started_by_;  // The view change started no later than this.
   LedgerClient::Change planned_;
   std::optional<LedgerClient::Draft> draft_;

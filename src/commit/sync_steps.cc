@@ -26,7 +26,7 @@ void note_first_writes(const wire::Changes& changes, const Metadata& metadata, w
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
                      DurableState& durable_state, DownReplicas& down_replicas,
-                     SyncObserver& sync_observer)
+                     SyncObserver& sync_observer, MachineNames& lacking_voter)
     : peers_(peers),
       rounds_(rounds),
       durable_state_(durable_state),
@@ -35,7 +35,7 @@ SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Round
       run_(run_after_commit(ledger.record())),
       is_visit_(context.settings.start == Start::visit),
       may_skip_repairs_(!context.settings.leaves_two_copies),
-      commit_point_(context, ledger, peers.stamp().generation, peers.roster().staying_machines()) {}
+      commit_point_(context, ledger, peers.stamp().generation, lacking_voter) {}
 
 Task<> SyncSteps::finish_repairs(Repairs& repairs) {
   if (repairs.repairer) {

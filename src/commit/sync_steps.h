@@ -49,7 +49,8 @@ class SyncSteps {
 
   /// Construct it after seeing the view change finish.
   SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
-            DurableState& durable_state, DownReplicas& down_replicas, SyncObserver& sync_observer);
+            DurableState& durable_state, DownReplicas& down_replicas, SyncObserver& sync_observer,
+            MachineNames& lacking_voter);
 
   /// Before the drain that ends the job: returns once the disk has all the copies that the layout
   /// gives this worker. Their seals are durable, so the next job finds them without a commit.

@@ -37,7 +37,6 @@ class Roster {
   /// The members from this rank on are *leavers*, whose machines are being drained. They serve
   /// their copies until the generation's only commit, and get none. Two machines always stay.
   int stayers() const { return stayers_; }
-  int staying_machines() const { return members_.at(stayers_ - 1).machine + 1; }
   bool has_leavers() const { return stayers_ < size(); }
   bool is_leaving(WorkerId id) const { return rank_of(id) >= stayers_; }
   /// By rank.

@@ -41,7 +41,7 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
           [this](Cause cause) { abort(std::move(cause)); }),
       rounds_(context, peers_),
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
-             observer_.sync_observer),
+             observer_.sync_observer, observer_.lacking_voter),
       confirmation_(context, peers_, rounds_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, checkpoints},
       checkups_(

@@ -26,6 +26,7 @@ class GenerationState {
     SyncObserver& sync_observer;
     std::function<uint64_t()> free_disk_bytes;  ///< As in Worker::Hooks.
     FailureLog& failures;
+    MachineNames& lacking_voter;  ///< As in CommitPoint.
   };
 
   /// The ledger's record must list this worker.

@@ -133,7 +133,8 @@ Task<> Worker::open() {
 Task<> Worker::serve_generation() {
   GenerationState::Observer observer{
       [this] { on_change(); }, [this](const std::exception_ptr& error) { stop_for(error); },
-      *hooks_.sync_observer, hooks_.free_disk_bytes, abort_state_.failures()};
+      *hooks_.sync_observer,   hooks_.free_disk_bytes,
+      abort_state_.failures(), lacking_voter_};
   // A disk that is at the last commit has prepared every commit so far, and each of those has
   // dropped its changed blocks from the cache. Otherwise any cached block may be stale.
   if (!durable_state_->has_last_commit(ledger_.record())) {

@@ -286,6 +286,7 @@ class Worker {
   int operations_ = 0;
   int reads_through_syncs_ = 0;  // Those among the operations.
   AbortState abort_state_;
+  MachineNames lacking_voter_;  // As in CommitPoint.
   std::optional<Ending> ending_;
   bool ends_saved_run_ = false;  // The job has run the last commit's program to its end.
   bool joined_older_workers_ = false;

@@ -154,6 +154,24 @@ TEST(Commits, TheWaitForAThirdMachineNeverEndsInAnError) {
   });
 }
 
+TEST(Commits, AMachineThatCannotRunAVoterIsWaitedForOnlyOnce) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, rewrite, computing_for(1s), read_all});
+    script.run_to_epoch(1);
+    script.cluster.ledger.wants_machine = true;
+    script.cluster.world.run_for(10s);
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch, Epoch{1});
+    script.run_to_epoch(2);
+    script.cluster.world.run_for(500ms);
+    script.faults.abort_from_program(*script.machine(1).nodes[0]);
+    script.cluster.world.run_for(5s);
+    EXPECT_EQ(script.cluster.oracle.last_commit().stamp.epoch, Epoch{3});
+    auto counts = script.finish();
+    EXPECT_GT(counts["aborts"], 0);
+    return counts;
+  });
+}
+
 TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenAViewChange) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;

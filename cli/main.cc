@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <span>
 
+#include "base/free_space.h"
 #include "commands.h"
 #include "epocharray/errors.hpp"
 #include "help.h"
@@ -140,6 +141,7 @@ int main(int argc, char** argv) {
   constexpr const char* kAsksForCode = "EPOCHARRAY_PRINT_EXIT_CODE";
   const bool prints_code = std::getenv(kAsksForCode) != nullptr;
   unsetenv(kAsksForCode);
+  epocharray::heed_file_size_limit();
   const int code = epocharray::cli::run_command(argc, argv);
   if (prints_code) std::printf("\n{\"exit_code\": %d}\n", code);
   return code;

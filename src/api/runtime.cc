@@ -101,6 +101,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
       context_{loop_, std::move(settings), write_log_line},
       save_gate_(save_gate_options()) {
   context_.settings.build = build_id();
+  // A worker's blocks are in one file.
+  context_.settings.disk_bytes = std::min(context_.settings.disk_bytes, heed_file_size_limit());
   if (cpu_set_t cores; sched_getaffinity(0, sizeof cores, &cores) == 0) {
     context_.settings.cores = CPU_COUNT(&cores);
   }

@@ -1,12 +1,14 @@
 #include "base/free_space.h"
 
 #include <sys/quota.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <ctime>
 
 namespace epocharray {
@@ -69,6 +71,13 @@ std::optional<FreeSpace> free_space_at(int descriptor) {
   }
   return FreeSpace{space.available_bytes, std::clamp(space.size_bytes / kHeadroomDivisor,
                                                      kMinHeadroomBytes, kMaxHeadroomBytes)};
+}
+
+uint64_t heed_file_size_limit() {
+  if (struct sigaction old{}; sigaction(SIGXFSZ, nullptr, &old) == 0 && old.sa_handler == SIG_DFL)
+    std::signal(SIGXFSZ, SIG_IGN);
+  rlimit limit{};
+  return getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : UINT64_MAX;
 }
 
 bool tells_of_full_disk(std::string_view error) {

@@ -27,6 +27,10 @@ struct FreeSpace {
 /// it does not say how large it is.
 std::optional<FreeSpace> free_space_at(int descriptor);
 
+/// Makes a write beyond `ulimit -f` fail with EFBIG, where it would kill this process. Returns that
+/// limit in bytes.
+uint64_t heed_file_size_limit();
+
 /// Whether an error's text, be it ours or etcd's, names a full file system or a user's quota.
 bool tells_of_full_disk(std::string_view error);
 

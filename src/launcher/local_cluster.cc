@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "base/free_space.h"
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
@@ -79,6 +80,7 @@ struct LocalCluster::State {
 };
 
 LocalCluster::LocalCluster(const JobOptions& options) {
+  heed_file_size_limit();
   check_options(options);
   check_is_for_one_host(options.folder);
   state_ = std::make_unique<State>(options.folder);

@@ -23,7 +23,8 @@ struct Quota {
     const uint64_t need_bytes = used_bytes() + more_bytes;
     const bool is_quota = need_bytes > limit_bytes;
     return OutOfDisk(fmt::format(
-        "worker {} is out of disk: it needs at least {} bytes, but {} {} bytes (--disk)",
+        "worker {} is out of disk: it needs at least {} bytes, but {} {} bytes "
+        "(--disk, or ulimit -f)",
         worker_name, need_bytes,
         is_quota
             ? "its quota is"

@@ -2,6 +2,7 @@
 
 #include <exception>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -26,8 +27,14 @@ struct Cause {
   bool was_disconnected = false;
   /// Whether the suspect's machine was given up before the failure timeout (MachineWatch).
   bool was_early = false;
-  /// Whether the reporter's own disk is full, and the program would retry an aborted attempt.
-  bool may_spare_disk = false;
+
+  struct FullDisk {
+    bool is_quota = false;  ///< If not, it is the file system that the machine's workers share.
+    /// Whether the attempt found room elsewhere for all the copies that full disks should give up.
+    bool others_take_its_copies = false;
+  };
+  /// Set if the reporter's own disk is full, and the job may move copies to spare it.
+  std::optional<FullDisk> full_disk = std::nullopt;
 
   /// Whether another attempt at the same epoch may fare better.
   bool worth_retrying() const {

@@ -126,10 +126,11 @@ void GenerationState::on_error(const std::exception_ptr& error) {
     observer_.disk_failed(error);
   } catch (const std::exception&) {
     Cause cause = cause_of(error);
-    // A program that calls `sync` itself may expect OutOfDisk, and not retry after an abort.
-    cause.may_spare_disk = cause.kind == ErrorKind::out_of_disk &&
-                           context_.settings.start != Start::visit &&
-                           durable_state_.metadata().phases_saved_by(run_) > 0;
+    if (cause.kind == ErrorKind::out_of_disk && context_.settings.start != Start::visit) {
+      cause.full_disk = {.is_quota = Placer::is_near_quota(durable_state_.store().allocated_bytes(),
+                                                           context_.settings.disk_bytes),
+                         .others_take_its_copies = !layout_ || layout_->relieves_full_disks()};
+    }
     abort(std::move(cause));
   }
 }

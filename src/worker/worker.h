@@ -33,6 +33,8 @@ struct Operation {
       }
     } catch (const EpochAborted&) {
       throw;
+    } catch (const OutOfDisk&) {
+      throw;  // A table could not spill to this worker's disk.
     } catch (const Error&) {
       operation->error = std::current_exception();
     }

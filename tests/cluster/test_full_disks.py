@@ -3,6 +3,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -149,6 +150,53 @@ def test_a_store_can_be_managed_after_others_have_filled_the_disks(cluster, fold
     for disk in cluster.disks:
         (disk / "filler").unlink()
     succeeds(cluster.run(*generate("more", FEW_POINTS), options=["--start-over"]))
+
+
+@pytest.mark.parametrize("leaving, workers", [(8 * MIB, 6), (0, 1)],
+                         ids=["many workers", "to the brim"])
+def test_one_full_disk_of_three_does_not_end_the_job(mount, make_hosts, folder, leaving, workers):
+    hosts = make_hosts(3)
+    cluster = SeveralHosts(hosts, [mount("ext4", hosts.folder(host)) for host in range(3)])
+    options = ["--workers-per-host", workers, "--threads", 1]
+    succeeds(cluster.run(*generate("kept", FEW_POINTS), options=options))
+    own_syncs = f"""
+import os, time, epocharray as ea, numpy as np
+job = ea.join()
+open("{folder}/joined", "w").close()
+while not os.path.exists("{folder}/filled"):
+    time.sleep(0.05)
+for step in range(3):
+    while True:
+        try:
+            job.recover()
+            kept = job.open("kept")
+            if job.rank == 0:
+                kept["id"] = np.arange(len(kept)) + step
+            job.sync()
+            break
+        except (ea.EpochAborted, ea.Fenced):
+            pass
+"""
+    jobs = hosts.launch_all(*OPTIONS, *options, "--", "env", f"PYTHONPATH={BUILD / 'python'}",
+                            sys.executable, "-c", own_syncs).values()
+    wait_until((folder / "joined").exists, "the job to run")
+    fill(cluster.disks[1], leaving=leaving)
+    (folder / "filled").touch()
+    succeeds(jobs)
+    assert any("a full disk is spared" in job.stderr for job in jobs)
+    succeeds(cluster.run("export", "kept", folder / "kept.npy", options=options))
+    assert (np.load(folder / "kept.npy")["id"] == np.arange(FEW_POINTS) + 2).all()
+
+
+@pytest.mark.parametrize("limit, output, cause", [
+    (20_000_000, ["-o", "points.npy"], "File too large"),
+    (4_000_000, ["--array", "a"], "ulimit -f")], ids=["the output", "the store"])
+def test_a_limit_on_the_size_of_files_is_named(start, folder, limit, output, cause):
+    job = start("generate", "uniform", "-n", 2 * SOME_POINTS, *output, "--dir", "store",
+                "--workers", 4, "--cache", "32MiB",
+                wrapper=["prlimit", f"--fsize={limit}", "--core=0"])
+    assert job.wait() in (1, 2) and cause in job.cause
+    assert len(list(folder.glob("points.npy.partial*"))) <= 1
 
 
 def take_inodes(disk, name):

@@ -72,6 +72,7 @@ assert job.phase("look", lambda phase: phase.max("done", done[:]))["done"].tolis
 @pytest.mark.parametrize("worker", ["busy", "restarted"])
 @pytest.mark.parametrize("program", [TAKES_FEWER_ROWS, SKIPS_ITEMS], ids=["syncs", "phases"])
 def test_two_full_disks_in_a_row(start, folder, program, worker):
-    start("run", "--workers", 2, "--machines", 2, "--cache", "8MiB", "--disk", "20MiB", "--dir", "store",
-          "--", sys.executable, "-c", PREAMBLE + program, worker, env=ENVIRONMENT).succeeds()
+    start("run", "--workers", 2, "--machines", 2, "--cache", "8MiB", "--disk", "20MiB",
+          "--dir", "store", "--", sys.executable, "-c", PREAMBLE + program, worker,
+          env=ENVIRONMENT).succeeds()
     assert (folder / "died").exists() == (worker == "restarted")

@@ -125,6 +125,7 @@ void Layout::forget_amendments() {
   replaced_ = {};
   unavailable_.clear();
   needs_rebuilding_ = false;
+  relieves_full_disks_ = true;
   newly_lost_ = {};
   lost_ = derived_ != nullptr ? derived_->lost() : "";
   has_damaged_copies_ = false;
@@ -160,10 +161,13 @@ void Layout::amend(const wire::BlockReport& block_report) {
       return set(extent, placement, restore_copies(extent, {stand_in}, {&stand_in, 1}));
     }
     Placement amended = restore_copies(extent, placement, sources);
-    if (amended == placement && sources.size() >= 2 &&
+    if (relieves) {
+      for (const WorkerId replica : {amended.owner, amended.backup})
+        amended = relieve_full_disk(extent, amended, replica, sources);
+    }
+    if (rebalance && amended == placement && sources.size() >= 2 &&
         placement == Placement{sources[0], sources[1]}) {
-      if (relieves) amended = relieve_full_disk(extent, placement, sources);
-      if (rebalance && amended == placement) amended = share_with_newcomer(placement, share);
+      amended = share_with_newcomer(placement, share);
     }
     // With one machine left the job waits, and never uses this layout.
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
@@ -181,7 +185,7 @@ void Layout::note_copies(ExtentId extent, Placement amended, std::span<const Wor
   std::ranges::copy_if(sources, std::back_inserter(spares),
                        [&](WorkerId source) { return !amended.includes(source); });
   const size_t holders = sources.size() - spares.size();
-  EA_CHECK(holders > 0 || roster_.is_leaving(sources.front()));
+  EA_CHECK(holders > 0 || roster_.is_leaving(sources.front()) || room_.has_filled(sources.front()));
   needs_rebuilding_ |= holders < (is_derived(extent) ? 1 : copies_);
   for (const WorkerId replica : {amended.owner, amended.backup}) {
     if (replica != WorkerId::none && std::ranges::count(sources, replica) == 0)
@@ -263,22 +267,25 @@ Placement Layout::restore_copies(ExtentId extent, Placement placement,
 
 /// A copy that moves keeps its room until the commit, but its rewrite goes elsewhere. A disk that
 /// has filled once gives up half of its copies, and the second time all.
-Placement Layout::relieve_full_disk(ExtentId extent, Placement placement,
-                                    std::span<const WorkerId> sources) const {
-  const WorkerId giver = room_.has_filled(placement.owner) ? placement.owner : placement.backup;
+Placement Layout::relieve_full_disk(ExtentId extent, Placement placement, WorkerId giver,
+                                    std::span<const WorkerId> sources) {
   const WorkerId remaining = placement.other_than(giver);
   const int times = roster_.member(giver).times_filled;
   if (times == 0 || (times == 1 && 2 * held(giver) <= committed_.tally().held(giver)))
     return placement;
   std::vector<WorkerId> candidates = roster_.partners(remaining);
-  if (candidates.empty()) return placement;
+  const auto keep = [&] {
+    relieves_full_disks_ = false;
+    return placement;
+  };
+  if (candidates.empty()) return keep();
   const WorkerId taker =
       choose_taker(roster_, candidates, remaining, raw(extent), [&](WorkerId worker) {
         // An earlier attempt may have made the copy already.
         return std::tuple(room_.crowding(worker), std::ranges::count(sources, worker) == 0,
                           room_.fill_with_copy(worker));
       });
-  if (room_.has_filled(taker) || room_.fill_with_copy(taker) > kMostFillOfTaker) return placement;
+  if (room_.has_filled(taker) || room_.fill_with_copy(taker) > kMostFillOfTaker) return keep();
   return giver == placement.owner ? Placement{taker, remaining} : Placement{remaining, taker};
 }
 

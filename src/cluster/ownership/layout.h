@@ -18,8 +18,8 @@ namespace epocharray {
 ///
 /// Each amended placement names at least one worker that holds the extent already. The other one
 /// may have to rebuild it, and answers "not here" until it has. No placement names a leaver,
-/// though. If only leavers hold an extent, all of its replicas rebuild it from those
-/// `spare_copies`.
+/// though. If only leavers or full disks hold an extent, all of its replicas may have to rebuild it
+/// from those `spare_copies`.
 ///
 /// The exception is an unavailable extent, which no member holds. It gets two stand-ins that always
 /// answer "not here", so every way of reading it ends in DataUnavailable. No commit records them.
@@ -48,6 +48,9 @@ class Layout {
   const OwnershipMap& amendments() const { return amendments_; }
   /// Whether a replica lacked its extent in the block report, and there has been no commit since.
   bool needs_rebuilding() const { return needs_rebuilding_; }
+  /// False if a disk that has filled keeps a copy that it should give up, since no other can take
+  /// it.
+  bool relieves_full_disks() const { return relieves_full_disks_; }
   /// A run list of the extents of which no member has a copy.
   const std::string& unavailable() const { return unavailable_; }
   /// Walks that list, so it is for errors and other rare cases.
@@ -92,8 +95,8 @@ class Layout {
   WorkerId first_replica(ExtentId extent, std::span<const WorkerId> sources) const;
   void note_copies(ExtentId extent, Placement amended, std::span<const WorkerId> sources);
   Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
-  Placement relieve_full_disk(ExtentId extent, Placement placement,
-                              std::span<const WorkerId> sources) const;
+  Placement relieve_full_disk(ExtentId extent, Placement placement, WorkerId giver,
+                              std::span<const WorkerId> sources);
   int64_t fair_share() const;
   void set(ExtentId extent, Placement from, Placement to);
   void amend_derived(ExtentId extent, Placement placement, std::span<const WorkerId> sources);
@@ -111,6 +114,7 @@ class Layout {
   Tally replaced_;  // By how much the amendments change the map's tally.
   std::string unavailable_;
   bool needs_rebuilding_ = false;
+  bool relieves_full_disks_ = true;
 };
 
 }  // namespace epocharray

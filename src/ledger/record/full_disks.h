@@ -1,15 +1,18 @@
 // When a full disk only aborts the attempt. Pure functions.
 //
-// Writers place extents before they know their sizes, and hear late of a filling disk. So one disk
-// may fill while the others have room. The record then lists its worker, the next attempt spares
-// that disk (cluster/ownership/room.h), and the program gets OutOfDisk only if that has not helped.
+// Writers place extents before they know their sizes, and other programs may fill a disk at any
+// time. So one disk may fill while the others have room. The record then lists the workers that
+// share it, and the next attempt spares them (cluster/ownership/room.h). A machine that has no room
+// even for its manifests is left out (exclusion.h). The program gets OutOfDisk if neither can help.
 #pragma once
 
 #include "ledger/record/ledger_record.h"
 
 namespace epocharray {
 
-/// Notes that the member's disk has filled. Returns false if another attempt is unlikely to fit.
-bool spare_full_disk(wire::LedgerRecord& record, WorkerId worker);
+/// Notes that the disk of the member `reporter` has filled. Returns the cause with which to retry
+/// the epoch, or nothing if another attempt is unlikely to fit.
+std::optional<Cause> spare_full_disk(wire::LedgerRecord& record, const Cause& cause,
+                                     WorkerId reporter);
 
 }  // namespace epocharray

@@ -137,18 +137,16 @@ wire::Run::State state_after(const std::optional<Cause>& failure) {
 Cause look_for_room(wire::LedgerRecord& record, const Cause& cause, WorkerId reporter) {
   const bool keeps_leavers =
       refuse_moving_drains(record, "too little disk would stay: " + cause.message);
-  const bool is_spared =
-      !keeps_leavers && cause.may_spare_disk && spare_full_disk(record, reporter);
+  const std::optional<Cause> spared =
+      !keeps_leavers && cause.full_disk ? spare_full_disk(record, cause, reporter) : std::nullopt;
   // A sick machine slows all others, so a large job first tries without it.
-  const bool is_recalled =
-      (!is_spared || misses_room_of_sick(record)) && recall_sick_for_good(record);
+  const bool is_recalled = (!spared || misses_room_of_sick(record)) && recall_sick_for_good(record);
   const char* const remedy = is_recalled     ? "a sick machine is taken back: "
                              : keeps_leavers ? "a drain is refused: "
-                             : is_spared     ? "a full disk is spared: "
                                              : nullptr;
   if (remedy != nullptr) return {ErrorKind::epoch_aborted, remedy + cause.message};
-  record.clear_filled_workers();
-  return cause;
+  if (!spared) record.clear_filled_workers();
+  return spared.value_or(cause);
 }
 
 /// Shorter names first, so that worker 9 comes before worker 10.
@@ -167,10 +165,11 @@ void start_view_change(wire::LedgerRecord& record, const Cause& cause, WorkerId 
   }
   record.set_generation(record.generation() + 1);
   record.set_state(wire::LedgerRecord::OPEN);
-  set_cause(record,
-            cause.kind == ErrorKind::out_of_disk ? look_for_room(record, cause, reporter) : cause);
-  if (cause.origin != Cause::Origin::cluster) {
-    add_failed_attempt(record, cause.origin == Cause::Origin::worker ? reporter : WorkerId::none);
+  const Cause told =
+      cause.kind == ErrorKind::out_of_disk ? look_for_room(record, cause, reporter) : cause;
+  set_cause(record, told);
+  if (told.origin != Cause::Origin::cluster) {
+    add_failed_attempt(record, told.origin == Cause::Origin::worker ? reporter : WorkerId::none);
   }
   for (const wire::Member& member : record.members()) {
     if (member.worker() != raw(cause.suspected)) continue;

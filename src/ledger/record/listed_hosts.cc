@@ -82,7 +82,7 @@ void leave_out_added_hosts_that_block(const wire::LedgerRecord& record,
     for (const wire::Member& member : members) {
       if (!is_out(member)) *trial.add_members() = member;
     }
-    return why_no_quorum(trial).empty();
+    return !trial.members().empty() && why_no_quorum(trial).empty();
   };
   const MachineNames newcomers = std::exchange(out, {});
   if (can_others_go_on()) return;

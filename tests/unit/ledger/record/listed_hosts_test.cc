@@ -78,6 +78,14 @@ TEST(ListedHosts, AnAddedHostThatWouldBlockANewStoreIsLeftOut) {
   EXPECT_EQ(member_identity(record, members[0]).machine(), "a");
 }
 
+TEST(ListedHosts, ButNotIfNobodyWouldStay) {
+  wire::LedgerRecord record = job_on("x y", "ab");
+  record.mutable_incarnation()->set_number(1);
+  std::vector<wire::Member> members(record.members().begin(), record.members().end());
+  leave_out_added_hosts_that_block(record, members);
+  EXPECT_EQ(members.size(), 2);
+}
+
 TEST(ListedHosts, TheLatestDrainGivesWayToALoss) {
   wire::LedgerRecord record = job_on("a b c d x y", "abcd");
   ASSERT_TRUE(may_drain(record, "a") && may_drain(record, "b"));

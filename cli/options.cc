@@ -124,7 +124,8 @@ void refuse_checkpoint_options(const CLI::App& app) {
         "--from makes a new store, but this command only reads. Leave it out, and give --dir {}",
         from->as<std::string>()));
   }
-  if (app.count("--checkpoint") == 0) return;
+  const CLI::Option* folder = app.get_option("--checkpoint");
+  if (folder->count() == 0 || folder->as<std::string>() == "none") return;
   throw UsageError(
       "this command starts no job on that --dir, so leave out --checkpoint. To save a stopped "
       "store, use `epocharray checkpoint`");

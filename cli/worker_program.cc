@@ -102,10 +102,15 @@ void add_worker_settings(CLI::App& app, Settings& worker) {
 
 void add_checkpoint_options(CLI::App& app, CheckpointSettings& checkpoint) {
   app.option_defaults()->group("Checkpoints");
+  const auto set_folder = [&checkpoint](const std::string& path) {
+    checkpoint.leaves_folder = path == "none";
+    checkpoint.folder = checkpoint.leaves_folder ? "" : path;
+  };
   CLI::Option* folder =
-      app.add_option("--checkpoint", checkpoint.folder,
-                     "Keep checkpoints in this folder, which all hosts share. SIGUSR1 takes one, "
-                     "and stops the job")
+      app.add_option_function<std::string>(
+             "--checkpoint", set_folder,
+             "Keep checkpoints in this folder, which all hosts share. SIGUSR1 takes one, and "
+             "stops the job. With `none`, the store forgets the folder that it had")
           ->check(not_empty())
           ->type_name("CKPT");
   add_time_option(app, "--checkpoint-every", checkpoint.interval, "The time between checkpoints");
@@ -115,7 +120,13 @@ void add_checkpoint_options(CLI::App& app, CheckpointSettings& checkpoint) {
   // nearly full (journal/checkpoints.md).
   app.add_flag("--blocking-checkpoints", checkpoint.blocks_commits,
                "Syncs wait while a checkpoint is written");
-  for (const char* name : {"--checkpoint-every", "--keep-checkpoints", "--blocking-checkpoints"}) {
+  app.add_option("--abandon-store", checkpoint.abandoned_head,
+                 "Restore the checkpoint although head N is open: you vouch that its job is dead, "
+                 "and give up what only its store has")
+      ->check(CLI::PositiveNumber.description(""))
+      ->type_name("N");
+  for (const char* name :
+       {"--checkpoint-every", "--keep-checkpoints", "--blocking-checkpoints", "--abandon-store"}) {
     app.get_option(name)->needs(folder);
   }
   app.add_option("--from", checkpoint.from, "Start a new store as this checkpoint")

@@ -72,6 +72,7 @@ int take_checkpoint(const Options& options) {
   if (!has_disks(options.folder)) throw UsageError("there is no store in " + options.folder);
   const OfflineStore store(options.folder, std::nullopt);
   require_a_commit(store.id().epoch(), options.folder);
+  store.check_is_live();
   store.warn_of_missing_disks();
   const CheckpointBytes bytes = write_checkpoint(store, options.checkpoints);
   report_result(fmt::format("saved epoch {} in {}: wrote {}, and shares {} with earlier ones",

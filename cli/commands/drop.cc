@@ -80,7 +80,9 @@ void drop_all(const std::set<std::string>& names, Job& job) {
 
 int drop(const Names& patterns) {
   std::set<std::string> names;
-  visit_store(*settings_from_launcher(), [&](Job& job) {
+  Settings worker = *settings_from_launcher();
+  worker.drops_arrays = true;
+  visit_store(worker, [&](Job& job) {
     // One worker that knows of the commit is enough.
     wire::Reduction finished;
     finished.set_name("the search for the arrays");

@@ -153,6 +153,7 @@ int export_array(const CLI::App& app, const Options& options, JobOptions cluster
   if (!is_checkpoint && !settings_from_launcher() && has_only_disks(cluster.folder)) {
     refuse_checkpoint_options(app);
     const OfflineStore store(cluster.folder, options.back_to_epoch);
+    if (!cluster.worker.checkpoint.leaves_folder) store.check_is_live();
     fmt::print(stderr, "epocharray: {}\n", store.description());
     return export_in_this_process(store, options, cluster.worker);
   }

@@ -15,17 +15,32 @@ namespace {
 constexpr size_t kThreads = 2;
 constexpr std::chrono::milliseconds kRequestPeriod{200};
 
+/// The job's id, the count of its requeues and the cluster's name. Empty outside Slurm.
+std::string slurm_allocation() {
+  const auto value_of = [](const char* variable, const char* otherwise) {
+    const char* const value = std::getenv(variable);
+    return std::string(value != nullptr ? value : otherwise);
+  };
+  const std::string job = value_of("SLURM_JOB_ID", "");
+  if (job.empty()) return "";
+  return job + " " + value_of("SLURM_RESTART_COUNT", "0") + " " +
+         value_of("SLURM_CLUSTER_NAME", "");
+}
+
 }  // namespace
 
 CheckpointLink::CheckpointLink(RealLoop& loop, const Settings& settings)
     : loop_(loop), settings_(settings) {
   const CheckpointSettings& given = settings.checkpoint;
-  const RunBlocking run = std::bind_front(&CheckpointLink::run_blocking, this);
-  if (!given.folder.empty()) folder_ = posix_folder(given.folder, run);
+  if (!given.folder.empty()) folder_ = folder_at(given.folder);
   if (!given.from.empty())
-    source_ = posix_folder(checkpoint::parse_checkpoint_path(given.from).folder, run);
-  if (folder_ || source_) threads_.emplace(kThreads);
+    source_ = folder_at(checkpoint::parse_checkpoint_path(given.from).folder);
   if (folder_) reporter_.emplace(1);
+}
+
+std::unique_ptr<SharedFolder> CheckpointLink::folder_at(const std::string& path) {
+  if (!threads_) threads_.emplace(kThreads);
+  return posix_folder(path, std::bind_front(&CheckpointLink::run_blocking, this));
 }
 
 checkpoint::Seams CheckpointLink::seams() {
@@ -34,7 +49,12 @@ checkpoint::Seams CheckpointLink::seams() {
     if (news.is_last) return report_checkpoint(encode_news(news));
     boost::asio::post(reporter_->executor(), [news] { report_checkpoint(encode_news(news)); });
   };
-  return {folder_.get(), source_.get(), tell, [] { return std::time(nullptr); }};
+  return {.folder = folder_.get(),
+          .source = source_.get(),
+          .tell = tell,
+          .unix_seconds = [] { return std::time(nullptr); },
+          .folder_at = std::bind_front(&CheckpointLink::folder_at, this),
+          .allocation = slurm_allocation()};
 }
 
 void CheckpointLink::pass_requests_to(checkpoint::Schedule& schedule) {

@@ -9,7 +9,8 @@
 
 namespace epocharray {
 
-/// It starts no thread unless the job uses checkpoints. Destroy it off the loop, after the Worker.
+/// It starts no thread unless the job or its store has checkpoints. Destroy it off the loop, after
+/// the Worker.
 class CheckpointLink {
  public:
   CheckpointLink(RealLoop& loop, const Settings& settings);
@@ -20,6 +21,7 @@ class CheckpointLink {
   void stop_requests() { ticker_ = {}; }
 
  private:
+  std::unique_ptr<SharedFolder> folder_at(const std::string& path);
   Task<> run_blocking(std::function<void()> call);
 
   RealLoop& loop_;

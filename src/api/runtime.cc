@@ -107,8 +107,6 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
     context_.settings.cores = CPU_COUNT(&cores);
   }
   const Settings& given = context_.settings;
-  if (given.start != Start::visit && !given.why_only_visits.empty())
-    throw UsageError(given.why_only_visits);
   const Worker::Hooks hooks{
       .allow_hits_until = [this](Time until) { gate_.open_until(until, loop_); },
       .disk_failed = [](const DiskFailure& failure) { exit_for_broken_disk(failure.what()); },
@@ -117,10 +115,7 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
           [&given](const std::string& trouble) {
             return !given.etcd_endpoints.empty() && report_no_ledger(trouble);
           },
-      .is_running =
-          [&given](Epoch job_began_at) {
-            report_running(raw(job_began_at), given.start == Start::visit);
-          },
+      .is_running = [](Epoch job_began_at) { report_running(raw(job_began_at)); },
       .has_reached = keeper_of_mark(given),
       .has_committed = report_commit,
       .free_disk_bytes = [&given] { return room_for_blocks(given.data_folder); },

@@ -98,6 +98,10 @@ struct LastBarrier {
 struct CheckpointSettings {
   /// The shared folder in which the job keeps checkpoints. If empty, it keeps none.
   std::string folder;
+  /// `--checkpoint none`: the store forgets the folder that it has recorded.
+  bool leaves_folder = false;
+  /// --abandon-store: the head whose job the operator knows to be dead, or 0.
+  uint64_t abandoned_head = 0;
   /// From the end of one checkpoint to the start of the next.
   std::chrono::milliseconds interval = std::chrono::minutes(30);
   uint32_t keep = 2;
@@ -143,6 +147,8 @@ struct Settings {
   bool spoils_saved_run = false;
   /// The job commits nothing, whatever the store holds (api/unsaved_phases.h).
   bool only_reads = false;
+  /// The job is a visit that drops arrays. Any other visit only rebuilds copies.
+  bool drops_arrays = false;
   /// The job changes nothing but its own scratch, so it may be a guest of an unfinished run.
   bool is_search = false;
   /// No run begins if one of this command has made the last commit, and that is a later one.
@@ -165,8 +171,6 @@ struct Settings {
   uint32_t mark_series = 0;
   /// This host was a witness of the ledger's opening, or has caught up with it since.
   bool has_opening = false;
-  /// Unless it is empty, the launcher's reason to refuse any job but a visit.
-  std::string why_only_visits;
   /// Once a worker of this launch has run in the job: an epoch after which that job has made every
   /// commit. The launcher remembers it, since all workers start again if the ledger is lost.
   uint64_t job_began_at = UINT64_MAX;

@@ -5,8 +5,8 @@
 #include "base/run_list.h"
 #include "checkpoint/choice.h"
 #include "checkpoint/format/descent.h"
-#include "checkpoint/format/location.h"
 #include "checkpoint/format/names.h"
+#include "checkpoint/head_keeper.h"
 #include "checkpoint/shared_files.h"
 
 namespace epocharray::checkpoint {
@@ -14,8 +14,6 @@ namespace {
 
 constexpr Duration kPollPeriod = std::chrono::milliseconds(200);
 constexpr Duration kCheckReportPeriod = std::chrono::seconds(1);
-/// A job that is asked to stop has only minutes left.
-constexpr Duration kLongestCheckAtStop = std::chrono::minutes(1);
 
 News news_of(const Part& plan, const Part& result, Duration took) {
   News news{.attempt = plan.attempt(),
@@ -70,8 +68,9 @@ Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
       if (result.is_due()) continue;
     }
     if (result.error().empty()) {
-      const bool counts = co_await check_shared_files(plan);
-      if (!counts) continue;
+      const Part verdict = co_await check_shared_files(plan);
+      if (verdict.is_due()) continue;
+      result.set_error(verdict.error());
     }
     schedule_.hear(news_of(plan, result, loop.now() - began));
     has_stopped = plan.stops() && result.error().empty();
@@ -131,15 +130,11 @@ Task<> Checkpointer::write_file(PartWriter& writer, FileName name, Part& mine) {
   *mine.add_files() = file;
 }
 
-Task<bool> Checkpointer::check_shared_files(const Part& plan) {
+Task<Part> Checkpointer::check_shared_files(const Part& plan) {
   if (!plan.stops()) let_commits_go_on();
-  Loop& loop = member_.context.loop;
-  const Time began = loop.now();
-  const Member::Decide judge = [&](Part& all) {
-    return judge_check(plan, loop.now() - began, all);
-  };
+  const Member::Decide judge = [&](Part& all) { return judge_check(plan, all); };
   Part mine;
-  TaskGroup reading(loop);
+  TaskGroup reading(member_.context.loop);
   reading.spawn(check_own_share(member_, plan, mine));
   while (true) {
     const bool has_read_all = co_await reading.wait_for(kCheckReportPeriod);
@@ -147,7 +142,7 @@ Task<bool> Checkpointer::check_shared_files(const Part& plan) {
     mine.set_stops(schedule_.wishes().stops());
     Task<Part> judging = member_.exchange(mine, judge);
     const Part verdict = co_await judging;
-    if (!verdict.is_reading()) co_return !verdict.is_due();
+    if (!verdict.is_reading()) co_return verdict;
   }
 }
 
@@ -190,10 +185,6 @@ Task<> Checkpointer::take_last(uint64_t run) {
 
 Task<> Checkpointer::decide(Part& wishes) {
   const Duration interval = member_.context.settings.checkpoint.interval;
-  if (!std::exchange(has_compared_runs_, true)) {
-    Part unread;  // The next checkpoint reports a folder that can't be read.
-    co_await noting_error(ask_if_folder_has_earlier_run(wishes), unread);
-  }
   if (!wishes.is_due() && !ended_run_)
     co_await has_ended_.wait_for(std::min(kPollPeriod, interval));
   is_last_ = ended_run_.has_value();
@@ -207,18 +198,6 @@ Task<> Checkpointer::decide(Part& wishes) {
   wishes.set_attempt(attempt_);
   name_last_commit(member_.state, wishes);
   co_await noting_error(make_plan(wishes), wishes);
-}
-
-Task<> Checkpointer::ask_if_folder_has_earlier_run(Part& wishes) {
-  const wire::Run run = member_.state.metadata().run();
-  if (run.id() != own_run() || run.command().words().empty()) co_return;
-  std::optional<Manifest> last = co_await read_last(*folder_);
-  // While the job's own folder is empty, a resume on empty disks restores the source.
-  if (SharedFolder* const source = schedule_.seams().source; !last && source != nullptr) {
-    const Location from = parse_checkpoint_path(member_.context.settings.checkpoint.from);
-    last = co_await find_manifest(*source, from.epoch, from.sequence);
-  }
-  if (last && passes_for(*last, run)) wishes.set_is_due(true);
 }
 
 Task<> Checkpointer::make_plan(Part& plan) {
@@ -262,6 +241,7 @@ Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end)
   const std::optional<Manifest>& last = end.last_sound;
   const Manifest store = member_.last_commit();
   if (last && !descends_from(store, *last)) throw UsageError(why_diverged(*folder_, *last, store));
+  if (!schedule_.has_stopped()) co_await check_holds_head(member_);
   if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
   co_await tidy(remove_unpublished(*folder_, end.next_sequence));
   // The last writer may have got no further than to name its manifest. This makes that durable.
@@ -292,6 +272,7 @@ void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   manifest_.set_metadata(portable_metadata(portable));
   manifest_.set_sequence(sequence);
   manifest_.set_may_be_shared(true);
+  put_under_head(manifest_, member_.ledger.record().head());
   manifest_.set_run(plan.is_kept() ? 0 : own_run());
   manifest_.set_unix_seconds(schedule_.seams().unix_seconds());
 }
@@ -323,19 +304,21 @@ Task<> Checkpointer::conclude(Part& all) {
 }
 
 /// Likewise. A stop ends another checkpoint's check, since its own follows.
-Task<> Checkpointer::judge_check(const Part& plan, Duration took, Part& all) {
-  const bool gives_way = all.is_reading() && all.stops() && !plan.stops() && !plan.is_last();
-  if (all.is_reading() && !gives_way) {
-    if (!all.stops() || took < kLongestCheckAtStop) co_return;
-    member_.context.log(LogLevel::warning,
-                        "in order to stop in time, the job has read back only a part of the files "
-                        "that its checkpoint shares with earlier ones");
-  }
+Task<> Checkpointer::judge_check(const Part& plan, Part& all) {
+  const bool ends_job = plan.stops() || plan.is_last();
+  const bool gives_way = all.is_reading() && all.stops() && !ends_job;
+  if (all.is_reading() && !gives_way) co_return;
   all.set_is_reading(false);
   schedule_.damaged_files.insert(all.damaged_files().begin(), all.damaged_files().end());
   has_just_checked_ = !gives_way;
   all.set_is_due(gives_way || !all.damaged_files().empty());
-  if (!all.is_due() && plan.has_name()) co_await prune_for(own_run());
+  if (all.is_due()) co_return;
+  if (plan.has_name()) co_await prune_for(own_run());
+  if (!ends_job || member_.ledger.record().head() == 0) co_return;
+  EA_CHECK(!is_committing_ && raw(epoch()) == plan.epoch());
+  std::string draft;
+  co_await noting_error(draft_closed_head(member_, draft), all);
+  if (all.error().empty()) co_await close_head(member_, draft);
 }
 
 Task<> Checkpointer::prune_for(uint64_t run) {

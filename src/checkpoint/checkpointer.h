@@ -16,7 +16,8 @@ namespace epocharray::checkpoint {
 /// 2. Each worker has frozen the extents that it is to write. The root lets commits go on.
 /// 3. Each worker's file is durable. The root publishes the manifest.
 /// 4. The workers have read back the files that it shares with earlier checkpoints. If all are
-///    sound, the root prunes. If not, another checkpoint follows at once, without the damaged ones.
+///    sound, the root prunes, and closes the head if the job ends here. If not, another checkpoint
+///    follows at once, without the damaged ones.
 ///
 /// An error of the folder fails only the checkpoint.
 class Checkpointer {
@@ -37,14 +38,13 @@ class Checkpointer {
   Task<Part> write(const Part& plan);
   std::vector<ExtentId> own_share(const Part& plan, std::set<ExtentId>& missing) const;
   Task<> write_file(PartWriter& writer, FileName name, Part& mine);
-  /// False if another checkpoint is to follow at once, in place of the news of this one.
-  Task<bool> check_shared_files(const Part& plan);
+  /// Sets `is_due` if another checkpoint is to follow at once, in place of the news of this one.
+  Task<Part> check_shared_files(const Part& plan);
   Task<> noting_error(Task<> step, Part& part) const;
   Epoch epoch() const { return member_.state.store().committed().epoch; }
 
   // The root's steps.
   Task<> decide(Part& wishes);
-  Task<> ask_if_folder_has_earlier_run(Part& wishes);
   Task<> make_plan(Part& plan);
   /// The checkpoint whose files may be shared, with only those.
   Task<std::optional<Manifest>> prepare_folder(const SeriesEnd& end);
@@ -52,7 +52,7 @@ class Checkpointer {
   Task<> note_all_frozen(Part& all);
   Task<> begin_draft();
   Task<> conclude(Part& all);
-  Task<> judge_check(const Part& plan, Duration took, Part& all);
+  Task<> judge_check(const Part& plan, Part& all);
   Task<> prune_for(uint64_t run);
   /// A step that only makes room fails no checkpoint.
   Task<> tidy(Task<> step);
@@ -69,7 +69,6 @@ class Checkpointer {
 
   // Only at the root.
   uint64_t succeeded_run_ = 0;
-  bool has_compared_runs_ = false;
   bool holds_commits_ = false;
   std::optional<uint64_t> ended_run_;  // Until its checkpoint has been tried.
   bool is_last_ = false;

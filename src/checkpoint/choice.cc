@@ -88,26 +88,63 @@ bool asks_for_checkpoint(const Settings& settings, const Manifest& checkpoint) {
   return checkpoint.commit().epoch() <= settings.ask_after_epoch;
 }
 
-/// Any job can restore a folder's checkpoint, and add its own. So descent does not show that the
-/// store's owner wants the store replaced. The checkpoint's run must be the store's, or this job's,
-/// or a later one of a sweep that has not given the store's up.
-bool may_replace(const wire::Run& store, const wire::Run& checkpoint, const wire::Command& own) {
-  const wire::Command& command = checkpoint.command();
-  if (checkpoint.id() == store.id() || may_resume(command, store.command()) ||
-      may_resume(command, own)) {
-    return true;
+/// A folder belongs to the run that its head names, once that has a checkpoint.
+void check_is_own_folder(const Settings& settings, const SharedFolder& folder, const Head& head,
+                         const Manifest& last, const wire::Run& of_store) {
+  const wire::Command saved = run_of(last).command();
+  if (saved.words().empty() || is_of_run(settings, saved) ||
+      (!head.run.words().empty() && is_of_run(settings, head.run))) {
+    return;
   }
-  return !command.name().empty() && !own.name().empty() &&
-         look_up_run(checkpoint, store.command()).standing != NamedRun::is_refused;
+  // An older release let a sweep go on to its next run, which may have no checkpoint yet.
+  if (head.is_implied && head.number != 0 && !of_store.command().words().empty() &&
+      is_of_run(settings, of_store.command())) {
+    return;
+  }
+  throw UsageError(fmt::format(
+      "{0} has the checkpoints of another run, `{1}`{2}. Nothing was changed. To begin this run, "
+      "give --checkpoint another folder, and for a new --dir that starts on the other's arrays add "
+      "--from {0}{3}",
+      folder.path(), saved.words(), saved.name().empty() ? "" : " (--run " + saved.name() + ")",
+      saved.name().empty() ? ". If this is that run with a mended command, use --resume-changed"
+                           : ""));
+}
+
+/// Another store than the head's takes the run on only if the head is closed, or by the operator's
+/// word. `is_outdated` says that this store is ahead of a closed head's checkpoint.
+void check_may_take_over(const Settings& settings, const Seams& seams, const Head& head,
+                         const Manifest& store, bool is_outdated) {
+  if (head.store == store.store() || settings.checkpoint.abandoned_head == head.number) return;
+  if (head.is_open) throw UsageError(why_head_is_open(seams.folder->path(), head));
+  if (is_outdated) throw UsageError(why_outdated(seams.folder->path(), head));
+}
+
+/// For a run that has begun again since it saved `run`.
+void check_does_not_resume(const Settings& settings, const wire::Run& run) {
+  if (settings.start == Start::resume_changed || !resumes(settings, run) ||
+      !is_of_run(settings, run.command())) {
+    return;
+  }
+  throw UsageError(fmt::format(
+      "there is nothing to resume: this command began a new run, and {} has no checkpoint of that "
+      "run. Nothing was changed. Use --start-over, and no --resume, to begin it again on the "
+      "arrays of the run before. Use --resume-changed to go on with the run before",
+      settings.checkpoint.folder));
 }
 
 Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifest, bool is_source,
-                  uint64_t own_run) {
+                  const Metadata& store) {
   const Settings& settings = context.settings;
   if (manifest.commit().epoch() == 0) {
     context.log(LogLevel::warning,
                 fmt::format("starting from the beginning: {}@0 has nothing saved", folder.path()));
     return {};
+  }
+  if (manifest.block_bytes() != store.block_bytes()) {
+    throw UsageError(fmt::format(
+        "the checkpoint has blocks of {} bytes, and the store of {}. Choose a new --dir, and leave "
+        "out --block-size",
+        manifest.block_bytes(), store.block_bytes()));
   }
   wire::Run run = run_of(manifest);
   Part plan;
@@ -143,7 +180,7 @@ Part plan_restore(Context& context, const SharedFolder& folder, Manifest manifes
   origin.set_from(from);
   if (is_source) origin.set_from_epoch(shown_epoch(manifest));
   origin.set_branchings(branchings_of(manifest) + (is_source ? 1 : 0));
-  origin.set_run(own_run);
+  origin.set_run(store.ledger().run());
   manifest.set_metadata(snapshot.SerializeAsString());
   context.log(LogLevel::info,
               fmt::format("restoring the checkpoint {}@{}", folder.path(), shown_epoch(manifest)));
@@ -195,41 +232,69 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
       from, shown_epoch(source), epoch, seams.folder != nullptr ? " and --checkpoint" : ""));
 }
 
+/// For a store that is behind the last checkpoint of --checkpoint.
+Task<Part> restore_last(Context& context, const Seams& seams, const Head& head, Manifest last,
+                        const Manifest& store, const Metadata& metadata) {
+  const Settings& settings = context.settings;
+  const Metadata saved(last.block_bytes(), last.metadata());
+  co_await check_source_is_unchanged(settings, seams, last, saved, metadata.ledger().run());
+  co_await heed_success_mark(*seams.folder, last);
+  if (!asks_for_checkpoint(settings, last)) {
+    throw UsageError(fmt::format(
+        "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
+        "changed. Add --resume to go on from that checkpoint, or --start-over to begin again on "
+        "its arrays, or give --checkpoint another folder",
+        seams.folder->path(), run_of(last).command().words(), shown_epoch(last),
+        shown_epoch(store)));
+  }
+  check_may_take_over(settings, seams, head, store, /*is_outdated=*/false);
+  if (has_begun_anew(head, last)) check_does_not_resume(settings, run_of(last));
+  co_return plan_restore(context, *seams.folder, std::move(last), false, metadata);
+}
+
+Task<Part> restore_source(Context& context, const Seams& seams, bool has_begun_anew,
+                          const Metadata& metadata) {
+  const Settings& settings = context.settings;
+  const Location location = parse_checkpoint_path(settings.checkpoint.from);
+  Manifest source = co_await find_manifest(*seams.source, location.epoch, location.sequence);
+  if (location.epoch && !location.sequence && (goes_on(settings) || settings.start == Start::visit))
+    co_await check_names_one_run(*seams.source, source);
+  co_await heed_success_mark(*seams.source, source);
+  if (has_begun_anew) check_does_not_resume(settings, run_of(source));
+  co_return plan_restore(context, *seams.source, std::move(source), true, metadata);
+}
+
 }  // namespace
 
-Task<Part> choose_start(Context& context, const Seams& seams, const Manifest& store,
-                        const Metadata& metadata) {
+bool is_of_run(const Settings& settings, const wire::Command& run) {
+  const std::string& name = settings.command.name;
+  if (settings.start == Start::visit) return true;
+  if (!name.empty() && !run.name().empty()) return name == run.name();
+  return settings.start == Start::resume_changed || may_resume(run, purpose_of(settings).command());
+}
+
+Task<Part> choose_start(Context& context, const Seams& seams, const Head& head,
+                        const Manifest& store, const Metadata& metadata) {
   const Settings& settings = context.settings;
   const uint64_t epoch = store.commit().epoch();
   const uint64_t own_run = metadata.ledger().run();
   std::optional<Manifest> last;
   if (seams.folder != nullptr) last = co_await read_last(*seams.folder);
-  if (last && !descends_from(store, *last)) {
-    const Metadata saved(last->block_bytes(), last->metadata());
-    if (!descends_from(*last, store) ||
-        (epoch != 0 && !may_replace(metadata.run(), saved.run(), purpose_of(settings).command()))) {
+  if (last) {
+    const bool is_behind = !descends_from(store, *last);
+    if (is_behind && !descends_from(*last, store))
       throw UsageError(why_diverged(*seams.folder, *last, store));
-    }
-    co_await check_source_is_unchanged(settings, seams, *last, saved, own_run);
-    co_await heed_success_mark(*seams.folder, *last);
-    if (asks_for_checkpoint(settings, *last))
-      co_return plan_restore(context, *seams.folder, std::move(*last), false, own_run);
-    throw UsageError(fmt::format(
-        "{} has a checkpoint of `{}` at epoch {}, and the store is only at epoch {}. Nothing was "
-        "changed. Add --resume to go on from that checkpoint, or --start-over to begin again on "
-        "its arrays, or give --checkpoint another folder",
-        seams.folder->path(), run_of(*last).command().words(), shown_epoch(*last),
-        shown_epoch(store)));
+    check_is_own_folder(settings, *seams.folder, head, *last,
+                        is_behind ? wire::Run() : metadata.run());
+    if (is_behind) co_return co_await restore_last(context, seams, head, *last, store, metadata);
+    // A visit may have restored it.
+    const wire::Run run = run_of(*last);
+    if (has_begun_anew(head, last) && run.id() == own_run && run.state() == wire::Run::FINISHED)
+      check_does_not_resume(settings, run);
   }
-  if (seams.source != nullptr && epoch == 0) {
-    const Location location = parse_checkpoint_path(settings.checkpoint.from);
-    Manifest source = co_await find_manifest(*seams.source, location.epoch, location.sequence);
-    if (location.epoch && !location.sequence &&
-        (goes_on(settings) || settings.start == Start::visit))
-      co_await check_names_one_run(*seams.source, source);
-    co_await heed_success_mark(*seams.source, source);
-    co_return plan_restore(context, *seams.source, std::move(source), true, own_run);
-  }
+  check_may_take_over(settings, seams, head, store, !is_live(head, last, store));
+  if (seams.source != nullptr && epoch == 0)
+    co_return co_await restore_source(context, seams, has_begun_anew(head, last), metadata);
   if (seams.source != nullptr) check_is_made_from_source(settings, epoch, metadata.origin());
   co_await check_source_is_unchanged(settings, seams, store, metadata, own_run);
   if (epoch != 0) {
@@ -263,25 +328,15 @@ Task<bool> has_unfinished_run(SharedFolder& folder, std::string name) {
   co_return is_it(run) || std::ranges::any_of(run.earlier(), is_it);
 }
 
-bool passes_for(const Manifest& checkpoint, const wire::Run& run) {
-  const wire::Run other = run_of(checkpoint);
-  return other.id() != run.id() && (may_resume(other.command(), run.command()) ||
-                                    look_up_run(other, run.command()).standing != NamedRun::is_new);
-}
-
 std::string why_diverged(const SharedFolder& folder, const Manifest& checkpoint,
                          const Manifest& store) {
   return fmt::format(
       "the checkpoint {}@{}, of `{}`, is not in the history of this store, which is at epoch {}. "
       "It is another job's, or the two have diverged, as they do by --from. Nothing was changed. "
-      "To go on with the store, give --checkpoint another folder. To go on from the checkpoint, "
-      "give --dir a new folder",
+      "To go on with the store, give --checkpoint another folder, or `none` if it has used this "
+      "one. To go on from the checkpoint, give --dir a new folder",
       folder.path(), shown_epoch(checkpoint), run_of(checkpoint).command().words(),
       shown_epoch(store));
-}
-
-wire::Run run_of(const Manifest& checkpoint) {
-  return Metadata(checkpoint.block_bytes(), checkpoint.metadata()).run();
 }
 
 }  // namespace epocharray::checkpoint

@@ -2,6 +2,7 @@
 
 #include "checkpoint/schedule.h"
 #include "cluster/metadata/durable_state.h"
+#include "ledger/record/ledger_client.h"
 #include "rpc/rounds.h"
 
 namespace epocharray::checkpoint {
@@ -20,6 +21,7 @@ struct Member {
   Context& context;
   Peers& peers;
   DurableState& state;
+  LedgerClient& ledger;
   Schedule& schedule;
   Rounds rounds{context, peers};
 };

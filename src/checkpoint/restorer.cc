@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "base/run_list.h"
-#include "checkpoint/choice.h"
 #include "checkpoint/format/manifest.h"
 #include "ledger/record/runs.h"
 #include "ledger/record/transitions.h"
@@ -78,25 +77,11 @@ void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map
   start_view_change(record, {ErrorKind::epoch_aborted, "a checkpoint was restored"});
 }
 
-/// A folder's error would otherwise be retried, as a fault of this worker.
-Task<> unavailable_on_error(Task<> step) {
-  try {
-    co_await step;
-  } catch (const std::system_error& error) {
-    throw DataUnavailable(error.what());
-  }
-}
-
 }  // namespace
 
 Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Room& room,
                                    const Commit& commit) {
-  const Seams& seams = member_.schedule.seams();
-  if ((seams.folder == nullptr && seams.source == nullptr) || record.has_job_committed()) co_return;
-  Task<Part> choosing =
-      member_.exchange({}, [this](Part& plan) { return unavailable_on_error(choose(plan)); });
-  const Part plan = co_await choosing;
-  member_.schedule.has_chosen = !plan.has_manifest();
+  const Part plan = co_await heads_.take(record);
   if (!plan.has_manifest()) co_return;
 
   member_.schedule.restoring = Epoch{plan.manifest().commit().epoch()};
@@ -110,18 +95,6 @@ Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Room&
     return commit([&](wire::LedgerRecord& next) { commit_in_ledger(next, plan, map_.digest()); });
   });
   co_await committing;
-}
-
-Task<> Restorer::choose(Part& plan) {
-  const Schedule& schedule = member_.schedule;
-  const Manifest store = member_.last_commit();
-  if (schedule.has_chosen || schedule.restoring == Epoch{store.commit().epoch()}) co_return;
-  plan = co_await choose_start(member_.context, schedule.seams(), store, member_.state.metadata());
-  if (!plan.has_manifest() || plan.manifest().block_bytes() == store.block_bytes()) co_return;
-  throw UsageError(fmt::format(
-      "the checkpoint has blocks of {} bytes, and the store of {}. Choose a new --dir, and leave "
-      "out --block-size",
-      plan.manifest().block_bytes(), store.block_bytes()));
 }
 
 Task<> Restorer::copy_owned(const Part& plan) {

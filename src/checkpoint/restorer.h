@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checkpoint/format/data_file.h"
-#include "checkpoint/member.h"
+#include "checkpoint/head_keeper.h"
 #include "cluster/ownership/room.h"
 #include "io/buffer_pool.h"
 
@@ -18,21 +18,21 @@ class Restorer {
 
   explicit Restorer(Member& member) : member_(member) {}
 
-  /// Every member calls this before its first attempt. It returns only if there is nothing to
-  /// restore, since the commit of a restore ends the generation.
+  /// Every member calls this before its first attempt. It returns once the job holds its head, and
+  /// only if there is nothing to restore, since the commit of a restore ends the generation.
   Task<> restore_if_needed(const wire::LedgerRecord& record, const Room& room,
                            const Commit& commit);
   /// Takes a block from its owner.
   Task<> stage(Incoming call);
 
  private:
-  Task<> choose(Part& plan);
   Task<> copy_owned(const Part& plan);
   Task<> copy_extent(const DataFileReader& file, ExtentId extent);
   Task<> copy_block(BlockId block, Payload encoded);
   Task<> prepare(const Part& plan);
 
   Member& member_;
+  HeadKeeper heads_{member_};
   OwnershipMap map_;
   std::optional<BufferPool> buffers_;
 };

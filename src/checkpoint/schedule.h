@@ -17,6 +17,10 @@ struct Seams {
   SharedFolder* source = nullptr;  ///< and that of --from.
   std::function<void(const News&)> tell = [](const News&) {};
   std::function<int64_t()> unix_seconds = [] { return 0; };
+  /// Gives the folder that a store has recorded.
+  std::function<std::unique_ptr<SharedFolder>(const std::string& path)> folder_at;
+  /// As in Head.
+  std::string allocation;
 };
 
 /// Says when this worker wants a checkpoint. The job takes one when any worker does.
@@ -34,6 +38,8 @@ class Schedule {
   /// At the start of a generation. Aborts could otherwise keep checkpoints from ending, unnoticed.
   void tell_if_interrupted();
   void hear(const News& news);
+  /// Another worker has heard of the stop.
+  void note_stop() { has_stopped_ = true; }
   bool has_stopped() const { return has_stopped_; }
 
   // The rest is used only by the root.

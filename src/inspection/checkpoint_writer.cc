@@ -6,8 +6,8 @@
 #include <random>
 
 #include "checkpoint/format/descent.h"
+#include "checkpoint/format/heads.h"
 #include "checkpoint/format/names.h"
-#include "checkpoint/format/series.h"
 #include "inspection/checkpoint_reader.h"
 #include "inspection/in_parallel.h"
 #include "launcher/link/folder_checks.h"
@@ -167,15 +167,32 @@ void make_room(SharedFolder& folder, uint64_t next_sequence, std::optional<uint6
   fmt::print(stderr, "epocharray: files that no checkpoint needs are left: {}\n", error.what());
 }
 
+/// Whether no job can be ahead of this store, and the next one on it will consult `folder`. One
+/// host's disks can't tell that of a store on several.
+bool has_last_word(const OfflineStore& store, const std::filesystem::path& folder) {
+  std::error_code missing;
+  return !has_only_disks(store.folder()) &&
+         std::filesystem::equivalent(store.commit().ledger.checkpoint_folder(), folder, missing);
+}
+
+void close(SharedFolder& folder, const Head& open, const Manifest& last, uint64_t random) {
+  const Head closed = closed_at(open, last);
+  run_now(add_head(folder, open, run_now(draft_head(folder, open, closed, random))));
+}
+
 }  // namespace
 
 CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesystem::path& folder) {
   make_folder_for_checkpoints(folder);
   const std::unique_ptr<SharedFolder> shared = posix_folder(folder);
+  const Head head = run_now(read_last_head(*shared));
   const SeriesEnd end = run_now(read_end(*shared));
   const std::optional<Manifest>& last = end.last_sound;
   Manifest manifest = manifest_without_files(store, end.next_sequence);
   if (last) check_descends(manifest, *last, folder);
+  if (head.number != 0 && !is_live(head, last, manifest))
+    throw UsageError(why_outdated(folder, head));
+  put_under_head(manifest, head.is_implied ? 0 : head.number);
   if (end.has_base()) {
     const CheckpointReader base(folder, *last, Caching::bypassed);
     share_files(*last, find_unchanged(store, base), manifest);
@@ -192,6 +209,7 @@ CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesyste
     *manifest.add_files() = std::move(file);
   }
   run_now(publish(*shared, manifest, draft));
+  if (head.is_open && has_last_word(store, folder)) close(*shared, head, manifest, attempt);
   return bytes;
 }
 

@@ -5,10 +5,13 @@
 #include <set>
 
 #include "base/log.h"
+#include "checkpoint/format/descent.h"
+#include "checkpoint/format/heads.h"
 #include "launcher/link/store_folder.h"
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/ledger_record.h"
+#include "platform/disk/posix_folder.h"
 #include "recovery/reopen/reopen.h"
 #include "rpc/wire/convert.h"
 
@@ -138,6 +141,16 @@ void OfflineStore::warn_of_missing_disks() const {
   if (missing_.empty()) return;
   write_log_line(LogLevel::warning, fmt::format("the disks in {} are read at epoch {}.{}", folder_,
                                                 id().epoch(), missing_));
+}
+
+void OfflineStore::check_is_live() const {
+  const std::string& recorded = commit_->ledger.checkpoint_folder();
+  if (recorded.empty()) return;
+  const auto folder = posix_folder(recorded);
+  const Stamp commit{Generation{id().generation()}, Epoch{id().epoch()}};
+  const checkpoint::Head head = run_now(checkpoint::read_last_head_if_any(*folder));
+  run_now(checkpoint::check_is_live(*folder, head,
+                                    checkpoint::name_commit(store(), commit, metadata())));
 }
 
 wire::CommitId OfflineStore::id() const { return encode(last_commit_id(commit_->ledger)); }

@@ -30,6 +30,10 @@ class OfflineStore final : public SavedCommit {
   /// Logs a warning if some disks are damaged, or lack the commit.
   void warn_of_missing_disks() const;
 
+  /// Throws UsageError if the folder of checkpoints that the store has recorded is gone, or shows
+  /// that its run has gone on without it.
+  void check_is_live() const;
+
   /// From now on a job may start. A block that it overwrites then fails its checksum here.
   void admit_jobs() { locks_.clear(); }
 

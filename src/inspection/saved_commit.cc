@@ -35,6 +35,7 @@ std::shared_ptr<const SavedCommit> open_stopped_store(const checkpoint::Location
     throw UsageError(fmt::format("the store in {} is at epoch {}. Only checkpoints keep others",
                                  store->folder(), store->epoch()));
   }
+  store->check_is_live();
   store->warn_of_missing_disks();
   store->admit_jobs();  // Or a notebook that was left open would keep them out.
   return store;

@@ -13,6 +13,7 @@
 #include "epocharray/errors.hpp"
 #include "launcher/link/checkpoint_requests.h"
 #include "launcher/link/folder_checks.h"
+#include "launcher/link/secret.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/process.h"
 #include "monitoring/display/console.h"
@@ -46,6 +47,14 @@ void make_mark(const fs::path& mark, std::string_view if_it_fails) try {
 /// The prefix ends in the ledger's id, which is random.
 fs::path stop_mark(const fs::path& folder, const Settings& worker) {
   return folder / (checkpoint::kStopMarkPrefix + fs::path(worker.etcd_prefix).filename().string());
+}
+
+/// Adds a head like `last`, unless another has followed it.
+bool repeat_head(SharedFolder& folder, const checkpoint::Head& last, bool began_anew) {
+  checkpoint::Head next = last;
+  next.began_anew = began_anew;
+  const std::string draft = run_now(checkpoint::draft_head(folder, last, next, random_id()));
+  return run_now(checkpoint::add_head(folder, last, draft));
 }
 
 }  // namespace
@@ -121,6 +130,37 @@ void CheckpointWatch::prepare_source(const fs::path& host_folder) {
 void CheckpointWatch::complete(Settings& worker) const {
   worker.checkpoint = settings_;
   if (worker.block_bytes == 0) worker.block_bytes = block_bytes_;
+}
+
+void CheckpointWatch::note_start(const Settings& worker) {
+  using namespace checkpoint;
+  if (settings_.folder.empty() || asks_to_resume(worker.start)) return;
+  const auto folder = posix_folder(settings_.folder);
+  std::optional<Manifest> before = run_now(read_last(*folder));
+  if (!before && !settings_.from.empty()) {
+    const Location source = parse_checkpoint_path(settings_.from);
+    try {
+      before = run_now(find_manifest(*posix_folder(source.folder), source.epoch, source.sequence));
+    } catch (const std::runtime_error&) {
+      return;  // Then no resume can restore it either.
+    }
+  }
+  if (!before) return;
+  const wire::Run run = run_of(*before);
+  if (run.state() != wire::Run::FINISHED || !is_of_run(worker, run.command())) return;
+  // An open head needs no such word: only its own store, or the operator, takes the run on.
+  const Head last = run_now(read_last_head(*folder));
+  if (!last.is_open && !last.began_anew && repeat_head(*folder, last, /*began_anew=*/true))
+    head_of_start_ = last.number + 1;
+}
+
+void CheckpointWatch::take_start_back() const try {
+  if (head_of_start_ == 0) return;
+  const auto folder = posix_folder(settings_.folder);
+  const checkpoint::Head last = run_now(checkpoint::read_last_head(*folder));
+  if (last.number == head_of_start_) repeat_head(*folder, last, /*began_anew=*/false);
+} catch (const std::runtime_error& error) {
+  announce(LogLevel::warning, fmt::format("a resume may need --resume-changed: {}", error.what()));
 }
 
 uint64_t CheckpointWatch::open_request_to_stop() const {

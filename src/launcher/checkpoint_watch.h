@@ -34,6 +34,11 @@ class CheckpointWatch {
 
   /// Fills in what a worker needs to know.
   void complete(Settings& worker) const;
+  /// For a job that would repeat a finished run: says so in a head before its program starts, so
+  /// that no resume on other disks takes that run for this one. Throws if the folder fails.
+  void note_start(const Settings& worker);
+  /// Takes that back, for a job that was refused before it had added a head of its own.
+  void take_start_back() const;
   /// Takes a worker's report. All workers send the same.
   void hear(const std::string& report);
   /// Nothing unless a durable checkpoint has stopped the job.
@@ -59,6 +64,7 @@ class CheckpointWatch {
 
   CheckpointSettings settings_;
   uint32_t block_bytes_ = 0;  // Of the checkpoint that the job may restore.
+  uint64_t head_of_start_ = 0;
   monitoring::CheckpointStatus status_;
   std::deque<uint64_t> attempts_heard_;
   std::optional<std::string> why_stopped_;

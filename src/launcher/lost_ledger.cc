@@ -58,6 +58,7 @@ constexpr std::pair<const char*, const char*> kPassingTroubles[] = {
 constexpr const char* kRunInQuestion = " run of this command, at epoch";
 
 using Words = std::vector<std::string>;
+constexpr const char* kAbandonOption = "--abandon-store";
 constexpr const char* kAskOption = "--ask-after-epoch";
 
 std::string quoted_for_shell(const std::string& word) {
@@ -82,12 +83,14 @@ std::string own_command_with(Words start, const std::string& option, const JobOp
     start.clear();
   }
   // A rebuild is asked for only once. Hosts that have come since did not take part in it.
-  const std::set<std::string> gone{
+  std::set<std::string> gone{
       "--resume", "--resume-changed", "--start-over",    kAskOption,
       option,     "--rebuild-ledger", "--back-to-epoch", "--allow-missing-data"};
+  if (std::ranges::count(start, kAbandonOption) != 0) gone.insert(kAbandonOption);
   for (auto word = words.begin() + 2; word != words.end() && *word != "--";) {
     const bool goes = word->starts_with("--") && gone.contains(word->substr(0, word->find('=')));
-    const bool has_value = *word == "--back-to-epoch" || *word == kAskOption || *word == "--dir";
+    const bool has_value = *word == "--back-to-epoch" || *word == kAskOption || *word == "--dir" ||
+                           *word == kAbandonOption;
     word = goes ? words.erase(word, word + (has_value ? 2 : 1)) : word + 1;
   }
   if (!option.empty()) start.insert(start.begin(), option);
@@ -216,17 +219,12 @@ bool has_yet_to_start_over(const Words& start, const JobOptions& options,
 }
 
 /// The options with which a start on a new --dir does what this launch was to do.
-Words start_from(const checkpoint::Manifest& last, const JobOptions& options,
-                 const Settings& worker, std::span<const DiskSummary> disks) {
-  const DiskSummary::State seen = latest_of(disks).committed();
-  const wire::Command& command = seen.run().command();
-  const bool is_own =
-      command.name() == worker.command.name &&
-      (!command.name().empty() || command.resume_digest() == worker.command.resume_digest);
-  const wire::Run saved = checkpoint::run_of(last);
+Words start_from(const checkpoint::Head& head, const checkpoint::Manifest& last,
+                 const JobOptions& options, const Settings& worker,
+                 std::span<const DiskSummary> disks) {
   // The run began after that checkpoint, so there is nothing of it to resume.
-  if (is_own && seen.run().id() != saved.id() && seen.commit().epoch() > last.commit().epoch())
-    return {"--start-over"};
+  if (checkpoint::has_begun_anew(head, last)) return {"--start-over"};
+  const wire::Run saved = checkpoint::run_of(last);
   const Words start = start_to_go_on(options, worker.launch, disks);
   const bool goes_on = saved.state() != wire::Run::FINISHED && !has_start_over(worker);
   return asks(start) && goes_on ? Words{"--resume"} : start;
@@ -235,7 +233,7 @@ Words start_from(const checkpoint::Manifest& last, const JobOptions& options,
 /// This launcher's command line, with another kind of `start` and another --dir.
 std::string own_command_in(const std::string& folder, Words start, const JobOptions& options) {
   if (own_run_command().empty()) {
-    if (asks(start)) start.clear();  // Only `run` has that option.
+    if (asks(start)) start.erase(start.begin(), start.begin() + 2);  // Only `run` has that option.
     start.insert(start.end(), {"--dir", quoted_for_shell(folder)});
     return "the same command, with " + boost::join(start, " ");
   }
@@ -323,9 +321,12 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
   if (checkpoints.empty() || options.folder.empty()) return;
   const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
   if (!last) return;
+  const checkpoint::Head head = run_now(checkpoint::read_last_head(*posix_folder(checkpoints)));
   const uint64_t epoch = last->commit().epoch();
   const std::vector<DiskSummary> disks = readable_disks(workers);
   const uint64_t seen = latest_of(disks).committed().commit().epoch();
+  Words start = start_from(head, *last, options, workers.front(), disks);
+  if (head.is_open) start.insert(start.end(), {kAbandonOption, std::to_string(head.number)});
   const double age_s = std::max(std::difftime(std::time(nullptr), last->unix_seconds()), 0.0);
   const std::string folder = (fs::absolute(options.folder) / "").lexically_normal().parent_path();
   monitoring::announce(
@@ -336,10 +337,12 @@ void show_way_to_checkpoint(const JobOptions& options, const std::vector<Setting
           "nothing. {}: {}",
           checkpoints, checkpoint::shown_epoch(*last), monitoring::time_text(age_s),
           monitoring::count_text(seen - std::min(seen, epoch), "later epoch"),
-          options.is_on_several_hosts ? "Leave lost hosts out of --hosts, and run this on each host"
-                                      : "Run",
-          own_command_in(fmt::format("{}-from-{}", folder, checkpoint::shown_epoch(*last)),
-                         start_from(*last, options, workers.front(), disks), options)));
+          options.is_on_several_hosts
+              ? "Stop every launcher, leave lost hosts out of --hosts, and run "
+                "this on each host"
+              : "Run",
+          own_command_in(fmt::format("{}-from-{}", folder, checkpoint::shown_epoch(*last)), start,
+                         options)));
 } catch (const std::runtime_error& error) {
   monitoring::announce(LogLevel::warning, error.what());
 }

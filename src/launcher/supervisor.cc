@@ -81,6 +81,7 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
   raise_descriptor_limit(workers.size() * Process::kDescriptorsEach + kReservedDescriptors);
   std::signal(SIGCHLD, SIG_DFL);  // If our parent ignored it, exit codes would be thrown away.
   monitor_.note_checkpoints(checkpoints_.status());
+  checkpoints_.note_start(workers.front());
   for (Settings& settings : workers) {
     Worker& worker = workers_.emplace_back();
     worker.settings = std::move(settings);
@@ -97,6 +98,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
     if (is_replay_due) prepare_replay();
   }
   timers_.clear();
+  if (any_joined_ && !signalled_) checkpoints_.take_start_back();
 
   if (failure_ && !job_left_) result_.clear();  // It would claim what the job has not done.
   if (!result_.empty() && options_.prints_result) pass_on(STDOUT_FILENO, "", result_);
@@ -347,7 +349,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       for (Worker& each : workers_)
         each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
       if (!std::exchange(has_taken_part_, true)) forget_input_folders(folder_, worker.settings);
-      caught_up_(report->text.ends_with(kOfVisit));
+      caught_up_();
       break;
     case Report::Kind::saved_phase:
       heard.saved_phase = true;

@@ -76,9 +76,7 @@ class Supervisor {
   void watch_folder(std::function<void()> check) { check_folder_ = std::move(check); }
 
   /// `caught_up` is called whenever a worker has got into a generation that works.
-  void on_running(std::function<void(bool is_visit)> caught_up) {
-    caught_up_ = std::move(caught_up);
-  }
+  void on_running(std::function<void()> caught_up) { caught_up_ = std::move(caught_up); }
   /// Returns when no worker is left and the verdict is known, and has printed the result by then.
   /// Await it once.
   Task<Outcome> run(RestOfJob* rest = nullptr);
@@ -197,7 +195,7 @@ class Supervisor {
   const std::filesystem::path folder_;
   const Refresh refresh_;
   std::function<void()> check_folder_ = [] {};
-  std::function<void(bool)> caught_up_ = [](bool) {};
+  std::function<void()> caught_up_ = [] {};
   bool is_suspended_ = false;
   /// Of `is_suspended_`, of the job's state, or because a process has ended.
   Signal changed_{loop_};

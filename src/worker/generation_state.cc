@@ -43,7 +43,7 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
       steps_(context, ledger, peers_, rounds_, durable_state, down_replicas,
              observer_.sync_observer, observer_.lacking_voter),
       confirmation_(context, peers_, rounds_, durable_state.store(), ledger.record()),
-      checkpoint_member_{context, peers_, durable_state, checkpoints},
+      checkpoint_member_{context, peers_, durable_state, ledger, checkpoints},
       checkups_(
           context, peers_, durable_state.store(), ward,
           {.is_syncing = [this] { return is_syncing_; },

@@ -56,7 +56,8 @@ def test_hosts_are_paused_cut_off_and_killed_while_checkpoints_are_written_and_r
     hosts.crash(*range(4))
     start("verify", "--dir", "ckpt").succeeds()
 
-    second = hosts.launch_all(*job, among=range(4, 7))
+    head = max(int(each.name[5:]) for each in folder.glob("ckpt/head-*"))
+    second = hosts.launch_all("--abandon-store", head, *job, among=range(4, 7))
     second[4].wait_for_output("restoring the checkpoint")
     hosts.destroy(4)
     result = second[5].succeeds().result()

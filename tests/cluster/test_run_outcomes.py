@@ -5,11 +5,12 @@ import re
 import shlex
 import shutil
 import signal
+import subprocess
 import sys
 
 import pytest
 
-from harness import BUILD, EPOCHARRAY, copy_folder, wait_until
+from harness import BUILD, EPOCHARRAY, copy_folder
 
 ENV = {"PYTHONPATH": str(BUILD / "python"), "PYTHONDONTWRITEBYTECODE": "1"}
 OPTIONS = "--cache", "8MiB", "--threads", 1
@@ -64,9 +65,12 @@ def cut_short(folder, how, launch):
     job = launch()
     if place.startswith("stop"):
         job.wait_for_output("waiting")
-        has_checkpoints = "--checkpoint" in job.process.args
+        words = list(job.process.args)
+        has_checkpoints = "--checkpoint" in words
         if how.startswith("crash"):
-            wait_until(lambda: not has_checkpoints or " is saved" in job.stderr, "a checkpoint", 20)
+            if has_checkpoints:
+                subprocess.run([EPOCHARRAY, "checkpoint", words[words.index("--checkpoint") + 1],
+                                "--dir", words[words.index("--dir") + 1]], cwd=folder, check=True)
             job.kill()
         else:
             job.process.send_signal(signal.SIGUSR1 if has_checkpoints else signal.SIGTERM)
@@ -74,6 +78,14 @@ def cut_short(folder, how, launch):
     else:
         assert job.wait(60) == 1 and "failing" in job.stderr
     (folder / place).unlink()
+
+
+def crash_in(place, folder, job_of):
+    (folder / f"stop-{place}").touch()
+    job = job_of()
+    job.wait_for_output("waiting")
+    job.kill()
+    (folder / f"stop-{place}").unlink()
 
 
 def printed_commands(job):
@@ -91,7 +103,7 @@ def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, ho
         return run(store, *(("--checkpoint", saved) if has_checkpoints else ()), *words)
 
     first = (*name, *PROGRAM) if before == "the same" else (*PROGRAM, "another")
-    assert counts_of(launch("last", "saved", *first)) == [1] * PHASES
+    assert counts_of(launch("last", "saved" if before == "the same" else "first", *first)) == [1] * PHASES
     copy_folder(folder / "last", folder / "older")
     again = ("--start-over",) if name and before == "the same" else ()
     cut_short(folder, how, lambda: launch("last", "saved", *name, *again, *PROGRAM))
@@ -101,23 +113,22 @@ def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, ho
     places = places[:1 if not has_checkpoints else None if before == "the same" else 3]
     for place, option in itertools.product(places, ["", "--resume", "--start-over"]):
         saved = PHASES if how.endswith("end") else int(how[-1])
-        if how.startswith("crash") and place != "last":
-            saved = None  # Whatever the checkpoint of the run's beginning has caught.
         store, checkpoints = f"{place}-store{option}", f"{place}-saved{option}"
         for source, target in (place, store), ("saved", checkpoints):
             if (folder / source).exists():
                 copy_folder(folder / source, folder / target)
+        word = ()
+        if how.startswith("crash") and not place.endswith("from"):
+            word = "--abandon-store", max(each.name[5:] for each in folder.glob("saved/head-?"))
         if place.startswith("ls"):
-            run(store, place[3:], checkpoints, "--", EPOCHARRAY, "ls").succeeds()
-        words = ("--from", checkpoints, *name) if place == "from" else name
+            run(store, place[3:], checkpoints, *word, "--", EPOCHARRAY, "ls").succeeds()
+        words = ("--from", checkpoints, *name) if place == "from" else (*word, *name)
         if place.endswith("from"):
             checkpoints += "-own"
         job = launch(store, checkpoints, *words, *option.split(), *PROGRAM)
         if not name and not option and job.wait(60) != 0:
             assert "--resume" in job.stderr and "--start-over" in job.stderr, place
             job = launch(store, checkpoints, *words, "--resume", *PROGRAM)
-        if saved is None:
-            saved = min(counts_of(job).count(3), int(how[-1]))
         repeated = saved if option == "--start-over" else 0
         assert counts_of(job) == [2 + (each < repeated) for each in range(PHASES)], (place, option)
         assert option == "--start-over" or f"at epoch {2 * PHASES + 1}" in job.stdout
@@ -140,12 +151,14 @@ def test_every_printed_command_counts_each_phase_once(start, folder, name, befor
     if job.rank == 0:"""))
     saved = "--checkpoint", "saved"
     first = (*name, *PROGRAM) if before == "the same" else (*PROGRAM, "another")
-    counts_of(launch(*saved, *first))
+    counts_of(launch("--checkpoint", "saved" if before == "the same" else "first", *first))
     again = ("--start-over",) if name and before == "the same" else ()
     if how != "not begun":
-        # A run without that option leaves the folder as the first run has left it.
-        own = saved if before == "the same" else ()
-        cut_short(folder, how, lambda: launch(*own, *name, *again, *PROGRAM))
+        # The crash comes before the run's first checkpoint.
+        if how.startswith("crash"):
+            crash_in(2, folder, lambda: launch(*saved, *name, *again, *PROGRAM))
+        else:
+            cut_short(folder, how, lambda: launch(*saved, *name, *again, *PROGRAM))
         again = () if name else ("--resume",)
     copy_folder(folder / "saved", folder / "saved.away")
     parts = list(folder.glob("store/" + lost))
@@ -186,26 +199,14 @@ def test_a_job_that_follows_its_sources_run_is_not_resumed_as_that_run(run, star
 
 
 @pytest.mark.parametrize("option", ["--from", "--checkpoint"])
-def test_a_sweep_goes_on_from_its_checkpoint(run, folder, option):
-    counts_of(run("store", "--run", "one", "--checkpoint", "saved", *PROGRAM))
-    cut_short(folder, "stop-2",
-              lambda: run("store", "--run", "two", "--checkpoint", "saved", *PROGRAM))
-    assert counts_of(run("analysis", "--from", "saved", *PROGRAM, "another")) == [3, 3, 2]
-    answers = [counts_of(run("new", "--run", name, option, "saved", *PROGRAM))
-               for name in ("one", "two", "three")]
-    assert answers == [None, [2] * PHASES, [3] * PHASES]
-
-
-@pytest.mark.parametrize("name", [(), ("--run", "r")], ids=["unnamed", "named"])
-def test_another_jobs_checkpoint_in_the_same_folder_replaces_no_store(run, name):
-    counts_of(run("store", "--checkpoint", "saved", *name, *PROGRAM))
-    counts_of(run("other", "--checkpoint", "saved", "--start-over", *PROGRAM, "another"))
-    for words in ((*name, *PROGRAM), (*name, "--start-over", *PROGRAM), ("--run", "next", *PROGRAM),
-                  ("--", EPOCHARRAY, "ls")):
-        refused = run("store", "--checkpoint", "saved", *words)
-        assert refused.wait(60) != 0 and "give --checkpoint another folder" in refused.cause
-    going_on = run("store", "--checkpoint", "own", *name, "--start-over", *PROGRAM)
-    assert counts_of(going_on) == [2] * PHASES
+def test_a_sweep_goes_on_from_its_checkpoints(run, folder, option):
+    counts_of(run("store", "--run", "one", "--checkpoint", "one", *PROGRAM))
+    cut_short(folder, "stop-2", lambda: run("store", "--run", "two", "--checkpoint", "two", *PROGRAM))
+    assert counts_of(run("analysis", "--from", "two", *PROGRAM, "another")) == [3, 3, 2]
+    answers = [counts_of(run("new", "--run", name, option, name if option == "--checkpoint" else "two",
+                             *PROGRAM)) for name in ("one", "two", "three")]
+    # With a folder of its own, the first run repeats what follows its last phase.
+    assert answers == [None if option == "--from" else [1] * PHASES, [2] * PHASES, [3] * PHASES]
 
 
 @pytest.mark.parametrize("has_failed", [False, True])
@@ -217,7 +218,8 @@ def test_a_backup_knows_how_the_stores_run_has_ended(run, start, folder, has_fai
     start("checkpoint", "by-command", "--dir", "store").succeeds()
     run("store", "--checkpoint", "by-job", "--", EPOCHARRAY, "ls").succeeds()
     for backup in "by-command", "by-job":
-        job = run(f"new-{backup}", "--run", "two", "--checkpoint", backup, *PROGRAM)
+        run(f"new-{backup}", "--checkpoint", backup, "--", EPOCHARRAY, "ls").succeeds()
+        job = run(f"new-{backup}", "--run", "two", *PROGRAM)
         if has_failed:
             assert job.wait(60) != 0 and "would replace an unfinished run" in job.cause
         else:
@@ -229,7 +231,7 @@ def test_a_branch_goes_on_although_its_source_is_gone(run, folder, gone):
     counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
     branch = "branch", "--run", "b", "--from", f"saved@{PHASES + 1}", *PROGRAM
     cut_short(folder, "stop-2", lambda: run(*branch))
-    counts_of(run("store", "--checkpoint", "saved", *PROGRAM, "another"))
+    counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
     assert [file.unlink() for file in folder.glob("saved/" + gone)]
     assert counts_of(run(*branch)) == [2] * PHASES
     refused = run("new", *branch[1:])
@@ -247,8 +249,8 @@ def test_a_new_run_with_from_begins_on_what_that_names_or_is_refused(run):
         assert refused.wait(60) != 0 and "give --checkpoint another folder" in refused.cause
     assert counts_of(branch("second", "b", "--checkpoint", "other")) == [2] * PHASES
     # A sweep that is started again from its first run builds on that.
-    assert [counts_of(branch("third", name, "--checkpoint", "own")) for name in "ab"] == [
-        [2] * PHASES, [3] * PHASES]
+    assert [counts_of(branch("third", name, "--checkpoint", own))
+            for name, own in (("a", "own"), ("b", "next"))] == [[2] * PHASES, [3] * PHASES]
 
     counts_of(run("store", "--checkpoint", "saved", *PROGRAM))
     for name in "ab":
@@ -257,8 +259,8 @@ def test_a_new_run_with_from_begins_on_what_that_names_or_is_refused(run):
 
 
 def test_a_commit_has_one_number_for_programs_readers_and_checkpoints(run, start):
-    for number, words in enumerate([(), ("another",), ("another",)], 1):
-        job = run("store", "--checkpoint", "saved", *PROGRAM, *words).succeeds()
+    for number in 1, 2, 3:
+        job = run("store", "--checkpoint", "saved", *PROGRAM).succeeds()
         epoch = int(re.search(r"at epoch (\d+)", job.stdout)[1]) + 1  # After the phase that looks.
         assert f"saved@{epoch} is saved" in job.stderr
         for command, place in itertools.product(["ls", "verify"], ["store", f"saved@{epoch}"]):

@@ -970,24 +970,24 @@ def do_nothing(*launchers):
 
 def test_a_sweep_of_named_runs_is_safe_to_repeat_also_from_its_checkpoints(run, folder):
     def named(name, increment=1):
-        return run("--run", name, "--checkpoint", "ckpt", *steps(increment))
+        return run("--run", name, "--checkpoint", f"ckpt-{name}", *steps(increment))
 
     assert answers(named("a")) == {6}
     assert do_nothing(named("a"))
     assert answers(named("b")) == {12}
     assert do_nothing(named("a"))
     shutil.rmtree(folder / "store")
-    assert run("--run", "b", "--from", "ckpt@999", *steps()).wait(60) != 0
+    assert run("--run", "b", "--from", "ckpt-b@999", *steps()).wait(60) != 0
     changed = named("a", 2)
     assert changed.wait(60) != 0 and "the run 'a' is of" in changed.cause
-    assert do_nothing(named("a"))
+    assert answers(named("a")) == {6}
     assert answers(named("b")) == {12}
     assert answers(named("c")) == {18}
 
 
 def test_a_sweep_that_was_stopped_goes_on_from_its_checkpoint(run, folder):
     def named(name):
-        return run("--run", name, "--checkpoint", "ckpt", *steps())
+        return run("--run", name, "--checkpoint", f"ckpt-{name}", *steps())
 
     assert answers(named("a")) == {6}
     (folder / "hold").touch()
@@ -997,7 +997,7 @@ def test_a_sweep_that_was_stopped_goes_on_from_its_checkpoint(run, folder):
     assert stopped.wait(60) == 75
     (folder / "hold").unlink()
     shutil.rmtree(folder / "store")
-    assert do_nothing(named("a"))
+    assert answers(named("a")) == {6}
     assert answers(named("b")) == {12}
 
 
@@ -1005,7 +1005,7 @@ def test_a_start_before_a_restore_does_not_make_a_finished_run_begin_again(make_
     hosts = make_hosts(2)
 
     def named(name):
-        words = "--run", name, "--checkpoint", folder / "ckpt", *steps()
+        words = "--run", name, "--checkpoint", folder / f"ckpt-{name}", *steps()
         return hosts.launch_all(*OPTIONS, *words, env=ENV).values()
 
     assert answers(*named("a")) == {6}
@@ -1015,8 +1015,8 @@ def test_a_start_before_a_restore_does_not_make_a_finished_run_begin_again(make_
     (folder / "steps.py").write_text(STEPS + "# Changed.")
     assert all(refused.wait(60) != 0 for refused in named("b"))
     (folder / "steps.py").write_text(STEPS)
-    assert do_nothing(*named("a"))
     assert answers(*named("b")) == {12}
+    assert do_nothing(*named("a"))
 
 
 def test_a_named_run_whose_last_lines_were_cut_short_never_passes_for_done(run, stop_at):
@@ -1041,7 +1041,8 @@ def test_a_start_over_that_saves_nothing_does_not_hide_failed_last_lines(run, st
 def test_cut_short_last_lines_do_not_pass_for_done_after_a_restore(run, stop_at, folder):
     def on_empty_disks(name):
         shutil.rmtree(folder / "store")
-        return run("--run", name, "--checkpoint", "ckpt", *steps())
+        run("--checkpoint", "ckpt", "--", EPOCHARRAY, "ls").succeeds()
+        return run("--run", name, "--checkpoint", "ckpt" if name == "a" else "next", *steps())
 
     stop_at("afterwards", "--run", "a", "--checkpoint", "ckpt", *steps())
     refused = on_empty_disks("b")
@@ -1058,9 +1059,12 @@ def test_a_job_whose_last_checkpoint_fails_does_not_succeed(run, folder):
     shutil.rmtree(folder / "ckpt")
     (folder / "joined").unlink()
     assert job.wait(60) == 1 and "its last checkpoint FAILED" in job.cause
+    refused = run(*named)
+    assert refused.wait(60) != 0 and "--checkpoint none" in refused.cause
+    run("--checkpoint", "none", "--", EPOCHARRAY, "ls").succeeds()
     assert answers(run(*named)) == {6}
     shutil.rmtree(folder / "store")
-    assert answers(run("--run", "b", *named[2:])) == {12}
+    assert answers(run("--run", "b", "--from", *named[3:])) == {12}
 
 
 def test_a_host_that_has_missed_a_named_runs_end_starts_nothing(half_way, folder):

@@ -307,17 +307,6 @@ def test_each_of_two_runs_at_one_epoch_can_be_named(run, write, folder):
     finish(folder, run("--from", later, "--resume", *PROGRAM, store="other"), answer=3)
 
 
-def test_a_branch_that_repeats_its_source_takes_a_checkpoint_at_once(run, folder):
-    finish(folder, run("--checkpoint", "first", *PROGRAM))
-    (folder / "hold").touch()
-    words = "--from", "first", "--checkpoint", "next", *PROGRAM
-    job = run(*words, store="second")
-    job.wait_for_output(" is saved: ", timeout_s=20)
-    job.process.terminate()
-    job.wait(60)
-    finish(folder, run("--resume", *words, store="third"), answer=4)
-
-
 def test_a_repeat_is_held_to_the_folders_as_a_resume_is(run, folder):
     (folder / "parts").mkdir()
     (folder / "parts/a").touch()

@@ -173,35 +173,26 @@ def stop_at_a_checkpoint(job, folder, *which, **how):
     assert all(job.launchers.pop(host).wait(90) == 75 for host in which)
 
 
-def test_an_outdated_store_wins_neither_without_checkpoints_nor_by_being_first(make_hosts, folder):
+def abandoning(folder):
+    """The option for the last head."""
+    return "--abandon-store", max(int(each.name[5:]) for each in folder.glob("saved/head-*"))
+
+
+@pytest.mark.parametrize("first", ["all", "the outdated", "the outdated, which once listed all"])
+@pytest.mark.parametrize("has_option", [False, True])
+def test_an_outdated_store_waits_for_the_live_one_and_gives_way(make_hosts, folder, first, has_option):
     job = Committing(make_hosts(5), folder)
-    stop_at_a_checkpoint(job, folder, 0, 1, 2)
+    how = {"among": range(5), "options": ("--new", "--start-timeout", 5)} if "once" in first else {}
+    stop_at_a_checkpoint(job, folder, 0, 1, 2, **how)
     launch_with_checkpoints(job, folder, 3, 4)
     for _ in range(3):
         job.goes_on()
     job.hosts.crash(3, 4)
-    job.launch(3, 4, 0, 1, 2, failure_timeout_s=5)
-    job.launchers[0].wait_for_output("and another store")
-    job.hosts.crash(*range(5))
-
-    launch_with_checkpoints(job, folder, 0, 1, 2, among=range(5))
-    job.launchers[0].wait_for_output("may hold a store of its own")
-    launch_with_checkpoints(job, folder, 3, 4, among=range(5))
-    job.goes_on()
-    job.stop()
-
-
-def test_an_outdated_store_waits_for_once_listed_hosts_that_have_gone_on(make_hosts, folder):
-    job = Committing(make_hosts(5), folder)
-    stop_at_a_checkpoint(job, folder, 0, 1, 2, among=range(5),
-                         options=("--new", "--start-timeout", 5))
-    launch_with_checkpoints(job, folder, 3, 4)
-    for _ in range(3):
-        job.goes_on()
-    job.hosts.crash(3, 4)
-    launch_with_checkpoints(job, folder, 0, 1, 2, among=range(5))
-    job.launchers[0].wait_for_output("may hold a store of its own")
-    launch_with_checkpoints(job, folder, 3, 4, among=range(5))
+    options = ("--checkpoint", folder / "saved") * has_option
+    job.launch(0, 1, 2, among=range(5), options=options, failure_timeout_s=2)
+    if first != "all":
+        job.launchers[0].wait_for_output("is open" if has_option else "is outdated")
+    job.launch(3, 4, among=range(5), options=options, failure_timeout_s=2)
     job.goes_on()
     job.stop()
 
@@ -216,43 +207,66 @@ def test_of_two_stores_that_have_diverged_the_older_does_not_win_by_its_hosts(ma
         job.goes_on()
     job.hosts.crash(0, 1, 2)
     launch_with_checkpoints(job, folder, 3, 4)
+    for launcher in job.launchers[3], job.launchers[4]:
+        assert launcher.wait(60) != 0 and "--abandon-store 1" in launcher.cause
+
+    second = Committing(job.hosts, folder)  # It repeats the phases that were given up.
+    launch_with_checkpoints(second, folder, 3, 4, options=abandoning(folder))
     for _ in range(2):
-        job.goes_on(3, 4)
+        second.goes_on()
     job.hosts.crash(3, 4)
-    launch_with_checkpoints(job, folder, *range(5))
-    for launcher in job.launchers.values():
-        assert launcher.wait(60) == 2 and "and another store on" in launcher.cause
-        assert not launcher.stdout
-    launch_with_checkpoints(job, folder, 3, 4)
-    job.goes_on(3, 4)
-    job.hosts.crash(3, 4)
+    launch_with_checkpoints(second, folder, *range(5))
+    second.goes_on()
+    second.stop()
+    assert len(list(folder.glob("*/*/set-aside/*/worker-0/blocks"))) == 3
+    assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
-def test_a_job_notes_its_store_in_a_full_folder_of_checkpoints(mount, make_hosts, folder):  # noqa: F811
-    job, note = Committing(make_hosts(4), folder), folder / "saved/latest-store"
-    mount("ext4", folder / "saved")
-    stop_at_a_checkpoint(job, folder, 0, 1)
-    old_store = note.read_text().split()[0]
-    fill(folder / "saved")
-    launch_with_checkpoints(job, folder, 2, 3)
-    job.goes_on()
-    wait_until(lambda: old_store not in note.read_text(), "the note", 20)
-    job.hosts.crash(2, 3)
-
-
-def test_only_a_visit_runs_on_a_store_that_is_not_noted(mount, make_hosts, folder):  # noqa: F811
+@pytest.mark.parametrize("trouble", ["full", "read-only"])
+def test_nothing_commits_unless_the_head_is_written(mount, make_hosts, folder, trouble):  # noqa: F811
     job, saved = Committing(make_hosts(4), folder), mount("ext4", folder / "saved")
     stop_at_a_checkpoint(job, folder, 0, 1)
-    note = (saved / "latest-store").read_text()
-    look = "--cache", "32MiB", "--checkpoint", saved, "--", EPOCHARRAY, "ls"
-    for launcher in job.hosts.launch_all(*look, among=[2, 3]).values():
-        launcher.succeeds(90)
-    assert (saved / "latest-store").read_text() == note
-    subprocess.run(["mount", "-o", "remount,ro", saved], check=True)
-    launch_with_checkpoints(job, folder, 2, 3)
-    for launcher in job.launchers.values():
-        assert launcher.wait(30) != 0 and "is read-only" in launcher.cause
-        assert "won" not in launcher.stdout
+    if trouble == "full":
+        fill(saved)
+    else:
+        subprocess.run(["mount", "-o", "remount,ro", saved], check=True)
+    for hosts in (2, 3), (0, 1):
+        launch_with_checkpoints(job, folder, *hosts)
+        for launcher in map(job.launchers.pop, hosts):
+            assert launcher.wait(30) != 0 and "draft-head" in launcher.cause
+            assert "won" not in launcher.stdout
+
+
+@pytest.mark.parametrize("end", ["stop", "crash"])
+def test_the_same_hosts_restore_the_checkpoint_after_two_disks_are_wiped(make_hosts, start, folder, end):
+    job, options = Committing(make_hosts(3), folder), ()
+    if end == "stop":
+        stop_at_a_checkpoint(job, folder, 0, 1, 2)
+    else:
+        launch_with_checkpoints(job, folder, 0, 1, 2)
+        job.goes_on()
+        start("checkpoint", folder / "saved", "--dir", job.hosts.folder(0)).succeeds()
+        job.goes_on()
+        job.hosts.crash(0, 1, 2)
+        job, options = Committing(job.hosts, folder), abandoning(folder)
+    for host in 0, 1:
+        job.hosts.destroy(host)
+    launch_with_checkpoints(job, folder, 0, 1, 2, options=options)
+    job.goes_on()
+    job.stop()
+    assert any("restoring the checkpoint" in each.stderr for each in job.launchers.values())
+
+
+def test_a_store_that_can_be_opened_is_not_abandoned(make_hosts, folder):
+    job = Committing(make_hosts(3), folder)
+    stop_at_a_checkpoint(job, folder, 0, 1, 2)
+    launch_with_checkpoints(job, folder, 0, 1, 2)
+    job.goes_on()
+    job.hosts.crash(0, 1, 2)
+    job.hosts.destroy(0)
+    launch_with_checkpoints(job, folder, 0, 1, 2, options=abandoning(folder))
+    job.goes_on()
+    job.stop()
 
 
 def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts, folder):
@@ -269,8 +283,8 @@ def test_no_host_gives_way_beside_one_that_is_ahead_of_the_checkpoint(make_hosts
 def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hosts, start, folder):
     hosts = make_hosts(3)
 
-    def run(among, options, *program):
-        job = hosts.launch_all("--cache", "32MiB", "--checkpoint", folder / "saved", *options,
+    def run(among, options, *program, saved=folder / "saved"):
+        job = hosts.launch_all("--cache", "32MiB", "--checkpoint", saved, *options,
                                "--", EPOCHARRAY, *program, among=among)
         return not any([launcher.wait(90) for launcher in job.values()])
 
@@ -279,7 +293,7 @@ def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hos
     data = max((folder / "saved").glob("data-*"), key=lambda each: each.stat().st_size)
     with data.open("r+b") as file:
         file.write(b"damaged")
-    assert not run([1, 2], ("--run", "second", "--unavailable-timeout", 10), *make, "more")
+    assert not run([1, 2], ("--run", "first", "--unavailable-timeout", 10), *make, "points")
     for launcher in hosts.launch_all("--", EPOCHARRAY, "verify", among=[1, 2]).values():
         launcher.wait(90)
     refused = start("discard", "--dir", hosts.folder(1))
@@ -289,7 +303,7 @@ def test_a_folder_that_gave_way_is_kept_until_the_restore_has_succeeded(make_hos
     (own / "worker-0").rename(folder / "new")
     next(own.glob("set-aside/*/worker-0")).rename(own / "worker-0")
     hosts.destroy(2)
-    assert run([1, 2], ["--rebuild-ledger"], "export", "points", "points.npy")
+    assert run([1, 2], ["--rebuild-ledger"], "export", "points", "points.npy", saved="none")
 
 
 def test_a_folder_that_gave_way_can_be_discarded_after_a_mere_restore(make_hosts, start, folder):
@@ -309,9 +323,6 @@ def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_resto
     job.wrapper = "sh", "-c", "sleep 600"  # Its worker stays out, as one without room does.
     launch_with_checkpoints(job, folder, 1, among=[2, 3, 1])
     job.goes_on(2, 3)
-    record = json.loads((job.hosts.launcher_folder(2) / "ledger.json").read_text())
-    store = record["binding"]["store"]
-    wait_until(lambda: f"{store:016x}" in (folder / "saved/latest-store").read_text(), "the note")
     wait_until(job.launchers[1].workers, "the survivor to join the ledger")
     job.hosts.crash(1, 2, 3)
     manifest = max((folder / "saved").glob("checkpoint-*"))
@@ -321,7 +332,7 @@ def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_resto
     assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
-def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, folder):
+def test_a_listed_host_waits_for_added_ones_that_are_ahead_of_the_checkpoint(make_hosts, start, folder):
     job = Committing(make_hosts(4), folder)
 
     def launch(*which):
@@ -332,8 +343,8 @@ def test_a_listed_host_waits_for_added_ones_despite_the_checkpoint(make_hosts, f
     for which in [0, 1], [2, 3]:
         launch(*which)
         job.goes_on()
-    job.launchers[0].process.send_signal(signal.SIGUSR1)
-    assert all(launcher.wait(90) == 75 for launcher in job.launchers.values())
+    start("checkpoint", folder / "saved", "--dir", job.hosts.folder(0)).succeeds()
+    job.hosts.crash(0, 1, 2, 3)
     launch(0, 1)
     job.launchers[0].wait_for_output("waiting for a ledger", times=2)
     assert not list(folder.glob("*/*/set-aside"))

@@ -111,8 +111,9 @@ def test_a_job_prunes_only_what_its_own_run_took_by_itself(folder, start, run, h
     assert job.wait(60) == STOPPED and epochs() == [0, 1, 4, 5, 6]
     assert np.array_equal(ea.open(folder / f"ckpt@{first + 1}")["values"][:], checkpointed.model(1))
 
-    for words in (["knn", "points", "-k", 2, "-o", "near.npy"], ["verify", "--repair"],
-                  ["drop", "points"]):
+    search = start("knn", "points", "-k", 2, "-o", "near.npy", *cluster, "--checkpoint", "ckpt")
+    assert search.wait() == 2 and "checkpoints of another run" in search.cause
+    for words in ["verify", "--repair"], ["drop", "points"]:
         start(*words, *cluster, "--checkpoint", "ckpt", "--keep-checkpoints", 1).succeeds()
         assert epochs()[:5] == [0, 1, 4, 5, 6]
 
@@ -137,7 +138,7 @@ def test_a_named_run_needs_no_resume_and_another_name_is_refused(run, hold):
     stop_in(2, run("first", "--run", "a", workers=1))
     hold()
     other = run("second", "--run", "b", workers=1)
-    assert other.wait(60) != 0 and "would replace an unfinished run" in other.cause
+    assert other.wait(60) != 0 and "checkpoints of another run" in other.cause
     finishes_from(2, run("second", "--run", "a", workers=1))
 
 
@@ -152,7 +153,7 @@ def test_other_histories_and_damage_are_refused(folder, run, hold):
     hold(4)
     stop_in(4, run("second", "--resume", workers=1))
     hold()
-    finishes_from(2, run("first", "--resume", workers=1, checkpoint=()))
+    finishes_from(2, run("first", "--resume", workers=1, checkpoint=("--checkpoint", "none")))
     files = {file: file.read_bytes() for file in folder.glob("ckpt/*")}
     for job, words in ((run("first", "--resume", workers=1), "have diverged"),
                        (run("new", workers=1), "Add --resume")):
@@ -288,7 +289,8 @@ def test_from_never_stands_for_a_checkpoint_that_it_no_longer_names(folder, star
 
     hold()
     finishes_from(2, branch("branch", "a"))
-    assert is_refused(branch("wiped", "b"))
+    other = branch("wiped", "b")
+    assert other.wait(60) != 0 and "checkpoints of another run" in other.cause
 
 
 def test_a_branch_never_passes_for_the_sequel_of_its_source(folder, start, run, hold):

@@ -3,6 +3,7 @@ ea_test(api_test SOURCES api/save_gate_test.cc DEPENDS ea_api)
 ea_test(cache_test SOURCES storage/cache/cache_test.cc storage/cache/replacement_test.cc
         DEPENDS ea_cache)
 ea_test(checkpoint_format_test SOURCES checkpoint/format/format_test.cc
+        checkpoint/format/heads_test.cc
         DEPENDS ea_checkpoint_format ea_platform)
 ea_test(claims_test SOURCES data/claims/claim_map_test.cc storage/spill/extent_table_test.cc
         data/claims/strides_test.cc DEPENDS ea_claims ea_sim)

@@ -122,14 +122,23 @@ Manifest decode_manifest(std::string_view bytes, const std::string& path) {
   }
   try {
     auto manifest = wire::parse<Manifest>(covered.substr(kMagic.size() + kWordBytes));
-    if (!manifest.required_features().empty()) {
-      throw_too_new(path, fmt::format("the feature {:?}", manifest.required_features(0)));
+    for (const std::string& feature : manifest.required_features()) {
+      if (feature != kHeadsFeature) throw_too_new(path, fmt::format("the feature {:?}", feature));
     }
     check(manifest);
     return manifest;
   } catch (const Malformed& error) {
     throw damaged(error.what());
   }
+}
+
+wire::Run run_of(const Manifest& checkpoint) {
+  return Metadata(checkpoint.block_bytes(), checkpoint.metadata()).run();
+}
+
+void put_under_head(Manifest& manifest, uint64_t head) {
+  manifest.set_head(head);
+  if (head != 0) manifest.add_required_features(kHeadsFeature);
 }
 
 std::string portable_metadata(const Metadata& metadata) {

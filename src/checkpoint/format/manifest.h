@@ -8,6 +8,8 @@
 namespace epocharray::checkpoint {
 
 constexpr uint32_t kFormatVersion = 1;
+/// Among the `required_features` of a checkpoint that was published under a head.
+constexpr const char* kHeadsFeature = "heads";
 
 std::string encode_manifest(const Manifest& manifest);
 /// Throws DataUnavailable if the bytes are damaged, and UsageError if they need a later version of
@@ -18,6 +20,11 @@ Manifest decode_manifest(std::string_view bytes, const std::string& path);
 inline uint64_t shown_epoch(const Manifest& manifest) {
   return manifest.commit().epoch() - manifest.beginnings();
 }
+
+wire::Run run_of(const Manifest& checkpoint);
+
+/// Makes it a checkpoint that can only be published while `head` is the last.
+void put_under_head(Manifest& manifest, uint64_t head);
 
 /// For `Manifest::metadata`. `Metadata(block_bytes, bytes)` reads it, and has an empty map then.
 std::string portable_metadata(const Metadata& metadata);

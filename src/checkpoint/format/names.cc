@@ -34,11 +34,31 @@ std::optional<ParsedName> parse_name(const std::string& name) {
   file.set_attempt(take_number(rest, 16));
   file.set_part(static_cast<uint32_t>(take_number(rest, 10)));
   const uint64_t sequence = file.sequence();
+  if (sequence == kBarrierSequence) return std::nullopt;
   if (name == manifest_name(sequence)) return ParsedName{sequence, FileKind::manifest};
   const uint64_t attempt = file.attempt();
   if (name == draft_name(sequence, attempt)) return ParsedName{sequence, FileKind::draft, attempt};
   if (name == data_file_name(file)) return ParsedName{sequence, FileKind::data, attempt};
   return std::nullopt;
+}
+
+std::string head_name(uint64_t number) { return fmt::format("head-{}", number); }
+
+std::string head_draft_name(uint64_t random) { return fmt::format("draft-head-{:016x}", random); }
+
+uint64_t last_head_among(const std::vector<std::string>& names) {
+  uint64_t last = 0;
+  for (const std::string& name : names) {
+    std::string_view rest = name;
+    const uint64_t number = take_number(rest, 10);
+    if (number > last && name == head_name(number)) last = number;
+  }
+  return last;
+}
+
+bool is_name_of_mark(const std::string& name) {
+  return name.starts_with(kSuccessMarkPrefix) || name.starts_with(kStopMarkPrefix) ||
+         name == kLatestStoreName;
 }
 
 std::string success_mark_name(uint64_t run) {

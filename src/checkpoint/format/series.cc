@@ -84,8 +84,7 @@ Task<> list_again(SharedFolder& folder, std::vector<uint64_t>& sequences) {
 
 [[noreturn]] void throw_overtaken(const SharedFolder& folder) {
   throw UsageError(fmt::format(
-      "another job has written a checkpoint to {} meanwhile. Give each job a folder of its own",
-      folder.path()));
+      "another job has written to {} meanwhile. Give each job a folder of its own", folder.path()));
 }
 
 /// What pruning has learned from the manifests.
@@ -203,6 +202,7 @@ Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft) {
   std::vector<std::string> names = co_await folder.list();
   const std::vector<uint64_t> sequences = sequences_in(names);
   if (!sequences.empty() && sequences.back() >= manifest.sequence()) throw_overtaken(folder);
+  if (last_head_among(names) > manifest.head()) throw_overtaken(folder);
   std::ranges::sort(names);
   std::vector<std::string> needed{draft.name};
   for (const DataFile& file : manifest.files()) needed.push_back(data_file_name(file.name()));

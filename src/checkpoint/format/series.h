@@ -6,7 +6,9 @@
 // is taken, and which no manifest names, will never be needed again, whoever is still writing.
 //
 // An attempt makes its draft before any of its data files, and can publish only by renaming it. So
-// to remove the draft ends that attempt, even if its writer is only paused.
+// to remove the draft ends that attempt, even if its writer is only paused. It publishes only if
+// the head that its manifest names is the last (heads.h), and whoever adds a head then ends all
+// attempts. So the rename succeeds only while no other job has begun on the folder's checkpoints.
 //
 // All tasks may throw the folder's std::system_error.
 #pragma once
@@ -52,8 +54,8 @@ struct Draft {
 Task<Draft> begin_attempt(SharedFolder& folder, uint64_t sequence, uint64_t attempt);
 
 /// Makes the checkpoint exist, durably. Its data files must have been synced. Throws UsageError if
-/// another job has published under its number or a later one, and DataUnavailable if one of its
-/// files is not in the folder.
+/// another job has added a head, or has published under its number or a later one, and
+/// DataUnavailable if one of its files is not in the folder.
 Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft);
 
 /// Ends one attempt, or else all, from the number `next_sequence` on, and removes their files. If

@@ -40,10 +40,6 @@ std::optional<HostRecord> read_record(const fs::path& file) {
 
 }  // namespace
 
-uint64_t last_joined_store(const fs::path& folder) {
-  return read_record(folder / kRecordFile).value_or(HostRecord()).binding.store;
-}
-
 HostFolder::HostFolder(Loop& loop, fs::path path, const std::vector<Settings>& workers)
     : loop_(loop), path_(std::move(path)), workers_(workers), mark_(path_) {
   for (const Settings& worker : workers) position_marks_.emplace_back(worker.data_folder);
@@ -112,15 +108,9 @@ wire::Offer HostFolder::examine_disks() {
   return offer;
 }
 
-bool HostFolder::are_disks_superseded() const {
-  return are_superseded_by_checkpoint(workers_, record_.binding.ledger);
-}
+DiskStanding HostFolder::consult_head() const { return standing_of(workers_); }
 
 void HostFolder::set_disks_aside() { epocharray::set_disks_aside(workers_); }
-
-CommitHistory HostFolder::history_of_disks() const { return history_of(workers_); }
-
-uint64_t HostFolder::latest_store() const { return read_latest_store(workers_.front()); }
 
 /// The host's word is that of its foremost disk, so only that one must be as far as any has been.
 bool HostFolder::are_as_marked(const wire::Offer& offer) const {
@@ -137,12 +127,10 @@ bool HostFolder::are_as_marked(const wire::Offer& offer) const {
   return found >= marked;
 }
 
-void HostFolder::note_caught_up(bool is_visit) {
+void HostFolder::note_caught_up() {
   std::error_code not_there;
   fs::remove(path_ / kEmptinessFile, not_there);
   if (!is_marked()) marking_.spawn(keep_marking());
-  if (!is_visit && !std::exchange(has_noted_store_, true))
-    note_latest_store(workers_.front(), record_.binding.store);
   try {
     if (home_.copy_id() != record_.binding.copy_id)
       home_.settle(record_.binding.copyings, record_.binding.copy_id);

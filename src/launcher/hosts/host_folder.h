@@ -30,9 +30,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Proposal, id, number, witnesses,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LedgerBinding, ledger, members, revision, member_id,
                                                 store, opening, number, copyings, copy_id)
 
-/// The store of the last ledger that the host with this folder has joined, or 0.
-uint64_t last_joined_store(const std::filesystem::path& folder);
-
 /// Use it on the loop. Functions that have a counterpart in LedgerEnv are documented there.
 class HostFolder {
  public:
@@ -46,10 +43,8 @@ class HostFolder {
   void restore();
   wire::Offer examine_disks();
   const FolderHome& home() const { return home_; }
-  bool are_disks_superseded() const;
+  DiskStanding consult_head() const;
   void set_disks_aside();
-  CommitHistory history_of_disks() const;
-  uint64_t latest_store() const;
   /// As in recovery/reopen/opening.h, when the disks were last examined.
   bool was_renamed() const { return was_renamed_; }
 
@@ -57,7 +52,7 @@ class HostFolder {
   bool is_marked() const { return !marking_.empty(); }
   uint32_t mark_series() const { return mark_.series(); }
   /// Whatever the folder was before, a worker has now brought it up to date.
-  void note_caught_up(bool is_visit);
+  void note_caught_up();
 
   /// If the workers' folders are empty, and that is not noted yet for the ledger of that opening:
   /// what identifies the first of them.
@@ -76,7 +71,6 @@ class HostFolder {
   const std::vector<Settings>& workers_;
   HostRecord record_;
   bool was_renamed_ = false;
-  bool has_noted_store_ = false;
   FolderHome home_{path_};
   RollbackMark mark_;
   std::vector<HeldMark> position_marks_;  ///< By worker.

@@ -13,7 +13,6 @@
 #include "launcher/hosts/medium.h"
 #include "launcher/hosts/other_hosts.h"
 #include "launcher/hosts/real_ledger_env.h"
-#include "launcher/hosts/superseded_disks.h"
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/starts.h"
@@ -173,7 +172,7 @@ class HostLauncher final : LedgerAgent::Workers {
           refresh(settings);
           return settings;
         }) {
-    supervisor_.on_running([this](bool is_visit) { folder_.note_caught_up(is_visit); });
+    supervisor_.on_running([this] { folder_.note_caught_up(); });
     supervisor_.watch_folder([this, &folder] {
       folder.restore_own_files();
       folder_.restore();
@@ -191,8 +190,6 @@ class HostLauncher final : LedgerAgent::Workers {
 
   Task<> run() {
     co_await wait_for_ledger();
-    first_worker_.why_only_visits =
-        why_store_cannot_be_noted(first_worker_, agent_.binding().store);
     drain_.serve_requests();
     for (const fs::path folder : agent_.folders_of_hosts()) {
       if (!folder.empty()) recall_starts(folder / first_worker_.host, first_worker_);
@@ -297,7 +294,6 @@ class HostLauncher final : LedgerAgent::Workers {
   void refresh(Settings& worker) {
     worker.is_marked = folder_.is_marked() || agent_.remembers_opening();
     worker.mark_series = folder_.mark_series();
-    worker.why_only_visits = first_worker_.why_only_visits;
     worker.has_opening = agent_.has_opening();
     env_.point_at(agent_.binding(), worker);
     worker.inputs.left_behind = first_worker_.inputs.left_behind;

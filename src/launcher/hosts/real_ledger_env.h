@@ -45,10 +45,8 @@ class RealLedgerEnv final : public LedgerEnv {
   bool has_gone_elsewhere(PathChange other) const override {
     return folder_.home().has_gone_elsewhere(other);
   }
-  bool are_disks_superseded() override { return folder_.are_disks_superseded(); }
+  DiskStanding consult_head() override { return folder_.consult_head(); }
   void set_disks_aside() override { folder_.set_disks_aside(); }
-  CommitHistory history_of_disks() override { return folder_.history_of_disks(); }
-  uint64_t latest_store() override { return folder_.latest_store(); }
   wire::DiskSummary in_brief(const wire::DiskSummary& disk) const override;
   OpeningPlan plan_opening(std::span<const wire::Offer> offers, const OpeningTerms& terms) override;
   MemberState member_state() const override { return member_.state(); }

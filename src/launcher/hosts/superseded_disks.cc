@@ -1,14 +1,10 @@
 #include "launcher/hosts/superseded_disks.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "base/set_aside.h"
 #include "checkpoint/format/descent.h"
-#include "checkpoint/format/names.h"
-#include "checkpoint/format/series.h"
-#include "launcher/hosts/host_folder.h"
+#include "checkpoint/format/heads.h"
 #include "launcher/link/store_folder.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/posix_folder.h"
@@ -22,26 +18,48 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// In a host's folder. It ends in the name under which the disks of that epoch are set aside.
-/// It holds the path of the folder of checkpoints.
+/// In a host's folder. It ends in the name under which the disks of that epoch are set aside. It
+/// holds the path of the folder of checkpoints, a zero, and the epoch of the last checkpoint there.
 constexpr const char* kGaveWayPrefix = "launcher.gave-way-at-";
 
-checkpoint::Manifest commit_on(const StoreInspector& disk) {
+Metadata metadata_on(const StoreInspector& disk) {
   Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
   for (const std::string& delta : disk.metadata().deltas)
     metadata.apply(wire::parse<wire::Delta>(delta));
-  return checkpoint::name_commit(disk.id(), disk.committed(), metadata);
+  return metadata;
 }
 
-bool is_superseded(const StoreInspector& disk, const checkpoint::Manifest& last, bool has_stopped) {
-  if (!disk.damage().empty()) return false;
-  if (disk.id() == StoreId::none) return true;
-  // A prepared epoch may have been saved, unless its job has stopped for a checkpoint instead.
-  if (disk.prepared() && raw(disk.prepared()->epoch) > last.commit().epoch() &&
-      (!has_stopped || disk.manifest().has_recorded_prepared()))
-    return false;
-  return descends_from(last, commit_on(disk));
+checkpoint::Manifest commit_on(const StoreInspector& disk) {
+  return checkpoint::name_commit(disk.id(), disk.committed(), metadata_on(disk));
 }
+
+/// What a host's disks hold.
+struct Holdings {
+  /// The latest on any of them. Its store is 0 if they are empty.
+  checkpoint::Manifest commit;
+  /// The latest epoch that may have been saved, or all of them if a disk is damaged.
+  uint64_t last_epoch = 0;
+  std::string recorded_folder;
+
+  explicit Holdings(const std::vector<Settings>& workers) {
+    for (const Settings& worker : workers) {
+      const StoreInspector disk(worker.data_folder);
+      if (!disk.damage().empty()) last_epoch = UINT64_MAX;
+      if (disk.id() == StoreId::none) continue;
+      const uint64_t epoch = raw(disk.committed().epoch);
+      const bool has_recorded = disk.prepared() && disk.manifest().has_recorded_prepared();
+      last_epoch = std::max(last_epoch, has_recorded ? raw(disk.prepared()->epoch) : epoch);
+      if (commit.store() != 0 && epoch <= commit.commit().epoch()) continue;
+      const Metadata metadata = metadata_on(disk);
+      commit = checkpoint::name_commit(disk.id(), disk.committed(), metadata);
+      recorded_folder = metadata.ledger().checkpoint_folder();
+    }
+  }
+
+  std::string folder_for(const Settings& job) const {
+    return job.checkpoint.folder.empty() ? recorded_folder : job.checkpoint.folder;
+  }
+};
 
 bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   const StoreInspector present(folder), old(old_folder);
@@ -53,108 +71,59 @@ bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   return false;
 }
 
-/// 0 if the folder of checkpoints has no such note. An empty one names a store that nobody has.
-uint64_t read_note(const fs::path& folder) {
-  const std::optional<std::string> text = read_file(folder / checkpoint::kLatestStoreName);
-  if (!text) return 0;
-  const uint64_t store = strtoull(text->c_str(), nullptr, 16);
-  return store != 0 ? store : UINT64_MAX;
-}
-
-/// On a full disk, the old note must not stay. To overwrite it or to empty it takes no room.
-void write_note(const fs::path& folder, uint64_t store) {
-  const fs::path path = folder / checkpoint::kLatestStoreName;
-  const std::string text = fmt::format("{:016x}\n", store);
-  try {
-    replace_file(path, text, Durability::synced);
-  } catch (const std::system_error&) {
-    const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-    if (!file) throw;
-    if (write_all(file.get(), text) && fsync(file.get()) == 0) return sync_folder(folder);
-    if (ftruncate(file.get(), 0) == 0 && fsync(file.get()) == 0) sync_folder(folder);
-    throw;
-  }
-}
-
-bool has_stop_mark(const Settings& job, uint64_t ledger) {
-  return fs::exists(
-      fmt::format("{}/{}{:016x}", job.checkpoint.folder, checkpoint::kStopMarkPrefix, ledger));
-}
-
-/// For a host whose workers have stayed out, as for want of room: whether the store that it has
-/// joined has run from the checkpoints.
+/// Whether another store has run from the checkpoint that the old folder gave way to, or a later.
 bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try {
-  const uint64_t joined = last_joined_store(mark.parent_path());
-  const fs::path checkpoints = read_file(mark).value_or("");
+  const std::string text = read_file(mark).value_or("");
+  const size_t end = text.find('\0');
   const StoreInspector old(old_folder);
-  if (joined == 0 || old.id() == StoreId::none || joined == raw(old.id()) ||
-      joined != read_note(checkpoints) ||
-      has_written_files(mark.parent_path() / old_folder.filename()))
-    return false;
+  const uint64_t epoch =
+      end == std::string::npos ? raw(old.committed().epoch) : strtoull(&text[end + 1], nullptr, 10);
+  const auto folder = posix_folder(text.substr(0, end));
+  const checkpoint::Head head = run_now(checkpoint::read_last_head(*folder));
   // The checkpoint that it gave way to may have been removed as damaged.
-  const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
-  return last && descends_from(*last, commit_on(old));
+  const auto last = run_now(checkpoint::read_last(*folder));
+  return head.store != raw(old.id()) && head.epoch >= epoch && last &&
+         last->commit().epoch() >= epoch;
 } catch (const std::runtime_error&) {
   return false;
 }
 
 }  // namespace
 
-bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger) try {
+DiskStanding standing_of(const std::vector<Settings>& workers) try {
   const Settings& job = workers.front();
-  if (job.checkpoint.folder.empty() || job.start == Start::plain) return false;
-  const auto last = run_now(checkpoint::read_last(*posix_folder(job.checkpoint.folder)));
-  const bool has_stopped = has_stop_mark(job, ledger);
-  return last && std::ranges::all_of(workers, [&](const Settings& worker) {
-           return is_superseded(StoreInspector(worker.data_folder), *last, has_stopped);
-         });
-} catch (const std::runtime_error&) {
-  return false;
-}
+  if (job.checkpoint.leaves_folder) return {};
+  const Holdings disks(workers);
+  const std::string path = disks.folder_for(job);
+  if (path.empty()) return {};
+  const auto folder = posix_folder(path);
+  const checkpoint::Head head = run_now(checkpoint::read_last_head(*folder));
+  DiskStanding standing{.live_store = head.store};
+  const uint64_t store = disks.commit.store();
+  if (store == 0) return standing;
 
-uint64_t read_latest_store(const Settings& job) try {
-  const fs::path folder = job.checkpoint.folder;
-  if (folder.empty()) return 0;
-  if (const uint64_t noted = read_note(folder)) return noted;
-  const auto last = run_now(checkpoint::read_last(*posix_folder(folder)));
-  return last ? last->store() : 0;
-} catch (const std::runtime_error&) {
-  return 0;
-}
-
-void note_latest_store(const Settings& job, uint64_t store) try {
-  if (job.checkpoint.folder.empty()) return;
-  if (read_note(job.checkpoint.folder) != store) write_note(job.checkpoint.folder, store);
-} catch (const std::system_error& error) {
-  monitoring::announce(
-      LogLevel::warning,
-      fmt::format("the next job may not know that this store is the latest: {}", error.what()));
-}
-
-std::string why_store_cannot_be_noted(const Settings& job, uint64_t store) {
-  const uint64_t latest = read_latest_store(job);
-  const std::string& folder = job.checkpoint.folder;
-  if (latest == 0 || latest == store || access(folder.c_str(), W_OK) == 0) return "";
-  return fmt::format(
-      "{0} is read-only, so it can't record that the run goes on in another store, and a later job "
-      "could go back to the old one. Nothing was saved. Make it writable, or use --from {0} with a "
-      "new --dir and another --checkpoint",
-      folder);
-}
-
-CommitHistory history_of(const std::vector<Settings>& workers) try {
-  const StoreInspector disk(workers.front().data_folder);
-  if (disk.id() == StoreId::none) return {};
-  const checkpoint::Manifest commit = commit_on(disk);
-  const auto& authors = commit.descent().authors();
-  CommitHistory history;
-  uint64_t last_epoch = commit.commit().epoch();
-  for (auto each = authors.rbegin(); each != authors.rend(); ++each) {
-    // A branch that --from has begun is no sequel of its source.
-    history.emplace_back(each->process() + commit.branchings(), last_epoch);
-    last_epoch = each->first_epoch() - 1;
+  const auto last = run_now(checkpoint::read_last(*folder));
+  const bool is_abandoned = head.number != 0 && job.checkpoint.abandoned_head == head.number;
+  const bool has_no_more =
+      disks.last_epoch == 0 ||
+      (last && disks.last_epoch <= last->commit().epoch() && descends_from(*last, disks.commit));
+  // The stores of older releases have recorded no folder.
+  std::error_code missing;
+  const bool is_of_folder = disks.recorded_folder.empty()
+                                ? is_abandoned && store == head.store
+                                : fs::equivalent(disks.recorded_folder, path, missing);
+  if (!has_no_more && !(is_of_folder && head.number != 0)) return standing;
+  standing.is_dispensable = !job.checkpoint.folder.empty() && job.start != Start::plain &&
+                            (!head.is_open || is_abandoned);
+  standing.yields = head.store != 0 && head.store != store;
+  const bool may_go_on = checkpoint::is_live(head, last, disks.commit) ||
+                         (is_abandoned && (!last || descends_from(disks.commit, *last)));
+  if (standing.yields && disks.last_epoch != 0 && !may_go_on) {
+    standing.why_outdated = head.is_open && !job.checkpoint.folder.empty()
+                                ? checkpoint::why_head_is_open(path, head)
+                                : checkpoint::why_outdated(path, head);
   }
-  return history;
+  return standing;
 } catch (const std::runtime_error&) {
   return {};
 }
@@ -162,21 +131,23 @@ CommitHistory history_of(const std::vector<Settings>& workers) try {
 void set_disks_aside(const std::vector<Settings>& workers) {
   const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
   const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
+  const fs::path checkpoints = fs::absolute(Holdings(workers).folder_for(workers.front()));
+  const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
+  const std::string mark =
+      checkpoints.string() + '\0' + std::to_string(last ? last->commit().epoch() : 0);
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
-    replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch),
-                 fs::absolute(workers.front().checkpoint.folder).string(), Durability::synced);
+    replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch), mark,
+                 Durability::synced);
     const std::string path = move_folder_aside(worker.data_folder, names, epoch);
     monitoring::announce(
         LogLevel::warning,
-        fmt::format(
-            "the checkpoint has all that {} has, whose store can't be opened on these "
-            "hosts. So it is set aside in {}. Once the checkpoint is restored, run `epocharray "
-            "discard`. If the restore fails, put that folder back in place of the new one, empty "
-            "the "
-            "new hosts' --dir, and start with --rebuild-ledger",
-            worker.data_folder, path));
+        fmt::format("the run in {} goes on without the store that {} has a part of. So that is set "
+                    "aside in {}. Once the job runs, free it with `epocharray discard`. If the "
+                    "checkpoint can't be restored, put that folder back in place of the new one, "
+                    "empty the new hosts' --dir, and start with --rebuild-ledger --checkpoint none",
+                    checkpoints.string(), worker.data_folder, path));
   }
 }
 

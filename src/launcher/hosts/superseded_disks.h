@@ -1,6 +1,5 @@
-// A host may still have its part of an earlier allocation's store, which can't be opened without
-// that allocation's other hosts. If the job's checkpoint has all that the part has, the host can do
-// without it. These block.
+// A host may still have its part of an earlier allocation's store. The last head of the run's
+// folder of checkpoints says whether that part is still needed. These block.
 #pragma once
 
 #include <filesystem>
@@ -11,20 +10,9 @@
 
 namespace epocharray {
 
-/// Whether the job would go on from a checkpoint that descends from every commit on these disks.
-/// `ledger` is the last that the host has joined.
-bool are_superseded_by_checkpoint(const std::vector<Settings>& workers, uint64_t ledger);
-
-/// The store of the latest job that has run with this job's folder of checkpoints, or 0. It may
-/// have saved more than any checkpoint shows.
-uint64_t read_latest_store(const Settings& job);
-/// Only warns if it fails.
-void note_latest_store(const Settings& job, uint64_t store);
-/// Why no job may save anything on `store`, since that note would go on naming another. Or empty.
-std::string why_store_cannot_be_noted(const Settings& job, uint64_t store);
-
-/// As in LauncherStatus.
-CommitHistory history_of(const std::vector<Settings>& workers);
+/// It consults the folder of --checkpoint, or else the one that the disks have recorded. One that
+/// can't be read says nothing here, and the workers refuse to run without it.
+DiskStanding standing_of(const std::vector<Settings>& workers);
 
 /// It erases nothing. Throws std::system_error.
 void set_disks_aside(const std::vector<Settings>& workers);

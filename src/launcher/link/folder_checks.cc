@@ -63,8 +63,8 @@ struct Use {
 };
 
 bool is_a_checkpoints_name(const std::string& name) {
-  return checkpoint::parse_name(name) || name.starts_with(checkpoint::kStopMarkPrefix) ||
-         name.starts_with("succeeded-") || name == checkpoint::kLatestStoreName;
+  return checkpoint::parse_name(name) || checkpoint::is_name_of_mark(name) ||
+         checkpoint::last_head_among({name}) != 0;
 }
 
 constexpr Use kStore{"read or change the store",

@@ -43,19 +43,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, contents, samples, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate, other_variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastBarrier, generation, ranks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobEnd, barrier, hosts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, interval, keep, blocks_commits, from,
-                                   request_folder)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, leaves_folder, abandoned_head,
+                                   interval, keep, blocks_commits, from, request_folder)
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(
     Settings, checkpoint, name, machine, rack, is_rack_a_hint, launch, command, inputs,
     listed_hosts, expected_workers, start_order, expected_machines, start, spares_saved_run,
-    spoils_saved_run, only_reads, is_search, earlier_launches, data_folder, folder_place,
-    shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id, launcher_url, host,
-    port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief, machine_sharing,
-    scrub_bytes_per_s, failure_timeout, save_interval, start_timeout, unavailable_timeout,
-    leaves_two_copies, ask_after_epoch, is_marked, mark_series, has_opening, why_only_visits,
+    spoils_saved_run, only_reads, drops_arrays, is_search, earlier_launches, data_folder,
+    folder_place, shared_disk, ledger_folder, etcd_endpoints, etcd_prefix, etcd_cluster_id,
+    launcher_url, host, port, tls, cache_bytes, disk_bytes, block_bytes, threads, hot_relief,
+    machine_sharing, scrub_bytes_per_s, failure_timeout, save_interval, start_timeout,
+    unavailable_timeout, leaves_two_copies, ask_after_epoch, is_marked, mark_series, has_opening,
     job_began_at, ended_processes, replayed_barrier, adapts_timeouts, launcher_port,
     workers_on_host)
 
@@ -251,8 +251,8 @@ void report_lease_holder(uint64_t process) {
   send({Report::Kind::lease_holder, LeaseHolder::of_this_process(process).text()});
 }
 
-void report_running(uint64_t job_began_at, bool is_visit) {
-  send({Report::Kind::running, std::to_string(job_began_at) + (is_visit ? kOfVisit : "")});
+void report_running(uint64_t job_began_at) {
+  send({Report::Kind::running, std::to_string(job_began_at)});
 }
 
 void report_commit(bool is_of_phase) {

@@ -65,9 +65,7 @@ void report_joining();
 /// Tells the launcher by which id the ledger knows this process (launcher/link/lease_holder.h).
 void report_lease_holder(uint64_t process);
 /// Tells the launcher that this worker has caught up with the job, and `Settings::job_began_at`.
-void report_running(uint64_t job_began_at, bool is_visit);
-/// The end of that report from a visit.
-constexpr const char* kOfVisit = " visit";
+void report_running(uint64_t job_began_at);
 /// Tells the launcher that a sync has returned, as far as that is news to it.
 void report_commit(bool is_of_phase);
 /// Tells the launcher that this worker is about to enter the job's last barrier. A command that has

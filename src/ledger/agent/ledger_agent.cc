@@ -98,8 +98,7 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
       changed_(loop) {
   opener_.make_offer();
   self_.job.path_change = env_.path_change();
-  self_.is_superseded = self_.store != 0 && env_.are_disks_superseded();
-  peers_.set_latest_store(env_.latest_store());
+  standing_ = env_.consult_head();
   scope_.spawn(consult_peers_forever());
   if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
@@ -114,7 +113,7 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
     if (self_.has_failed) {
       // The others need to read why.
       if (options_.rebuild || self_.refused_job_at_ms != 0 || !failure_to_create_.empty() ||
-          peers_.is_contested(peers_.best_known_store()))
+          is_outdated() || peers_.is_contested(expected_store()))
         co_await sleep(loop_, kSlowestPoll);
       throw UsageError(self_.obstacle);
     }
@@ -139,7 +138,8 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
 }
 
 LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
-  if (!poll.proposer.empty() && self_.state == State::searching && !awaits_promised_ledger()) {
+  if (!poll.proposer.empty() && self_.state == State::searching && !awaits_promised_ledger() &&
+      !is_outdated()) {
     if (std::exchange(proposer_, poll.proposer) != poll.proposer) taking_part_.clear();
     if (taking_part_.empty()) taking_part_.spawn(take_part_in_opening());
   }
@@ -147,9 +147,6 @@ LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
       std::ranges::count(options_.hosts, poll.caller) == 0)
     callers_.note(poll.caller, poll.callers_store, loop_.now());
   LauncherStatus status = self_;
-  const bool compares_stores =
-      poll.caller == self_.host || (!poll.caller.empty() && poll.callers_store != self_.store);
-  if (!compares_stores && !status.history.empty()) status.history.resize(1);
   if (self_.offer_id != 0) status.callers = callers_.stores(loop_.now());
   status.age_ms = age() / 1ms;
   if (member_) status.member = member_->state();
@@ -250,34 +247,48 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
     for (size_t i = 0; i < std::min(kHostsSwept, listed.size()); ++i)
       hosts.push_back(listed[hosts_swept_++ % listed.size()]);
   }
-  if (self_.state != State::ready && peers_.is_contested(peers_.best_known_store()))
+  if (self_.state != State::ready && (is_outdated() || peers_.is_contested(expected_store())))
     std::ranges::copy(listed, std::back_inserter(hosts));
   return hosts;
 }
 
-/// Whether the job must not run on `store`, because it might run on another one too. The launcher
-/// fails once there is nobody left to wait for, and the others have had time to hear it.
+uint64_t LedgerAgent::expected_store() const {
+  if (self_.store != 0) return self_.store;
+  return peers_.has_store(standing_.live_store) ? standing_.live_store : peers_.best_known_store();
+}
+
+/// Whether the job must not run on `store`, since that is outdated, or nothing tells it from
+/// another. The launcher fails once there is nobody left to wait for, and the others have had time
+/// to hear it.
 bool LedgerAgent::is_held_by_another_store(uint64_t store) {
-  const bool is_in_the_way =
-      peers_.outvotes(store) || (peers_.is_contested(store) && peers_.has_last_words());
-  if (is_in_the_way && can_do_without_disks()) {
+  // A launcher that has only lost its ledger stays on its store.
+  const bool has_rival = left_ledger_ == 0 && peers_.is_contested(store);
+  if ((has_rival || is_outdated()) && loop_.now() >= head_due_) {
+    standing_ = env_.consult_head();
+    head_due_ = loop_.now() + kIdlePoll;
+  }
+  const bool is_rival_at_work = has_rival && peers_.is_at_work(peers_.best_known_store());
+  const bool gives_way = (standing_.yields && peers_.has_store(standing_.live_store)) ||
+                         (standing_.is_dispensable && (is_outdated() || is_rival_at_work));
+  if (gives_way && is_starting()) {
     give_up_disks();
     return true;
   }
-  if (peers_.outvotes(store) && store == self_.store) {
+  if (is_rival_at_work && store == self_.store && store != standing_.live_store) {
     fail(
-        "this host's folder is of another store than most hosts' folders are. To join them, start "
-        "it with an empty --dir, as after: " +
+        "this host's folder is of another store than the job is running on. To join it, start this "
+        "host with an empty --dir, as after: " +
         options_.move_aside_command);
   }
-  if (!peers_.is_contested(store) || self_.has_failed) {
+  if (self_.has_failed || !(is_outdated() || (has_rival && store != standing_.live_store))) {
     heard_all_at_.reset();
     return self_.has_failed;
   }
-  self_.obstacle = fmt::format(
-      "{}. Leave the hosts of all but one out of --hosts, or give them an empty --dir, as after: "
-      "{}",
-      peers_.describe_stores(), options_.move_aside_command);
+  self_.obstacle = is_outdated() ? standing_.why_outdated
+                                 : fmt::format(
+                                       "{}. Leave the hosts of all but one out of --hosts, or give "
+                                       "them an empty --dir, as after: {}",
+                                       peers_.describe_stores(), options_.move_aside_command);
   if (!heard_all_at_) heard_all_at_ = loop_.now();
   if (!peers_.has_last_words()) heard_all_at_.reset();
   if (heard_all_at_ && loop_.now() >= *heard_all_at_ + kGrace) fail(self_.obstacle);
@@ -300,22 +311,27 @@ bool LedgerAgent::is_held_by_another_copy(const Answers& answers) {
   return false;
 }
 
-/// Only at a job's start: a job that has run would lose its work since the checkpoint. And only in
-/// another allocation: with the same list, the hosts that it misses are added ones that are late.
-bool LedgerAgent::can_do_without_disks() const {
-  const auto is_gone = [this](const std::string& host) {
-    return std::ranges::count(options_.hosts, host) == 0;
-  };
-  return self_.store != 0 && self_.offer_id != 0 && self_.promised.first == 0 &&
-         left_ledger_ == 0 && !options_.rebuild &&
-         (std::ranges::any_of(record_.once_listed, is_gone) || peers_.has_sequel(self_.store)) &&
-         self_.is_superseded && peers_.is_superseded(self_.store);
+bool LedgerAgent::is_starting() const {
+  return self_.offer_id != 0 && left_ledger_ == 0 && !options_.rebuild && !awaits_promised_ledger();
+}
+
+/// For a store that can't be opened without the `silent` hosts. A listed one may only be late.
+bool LedgerAgent::may_restore_instead(const std::set<std::string>& silent,
+                                      const std::vector<std::string>& callers) {
+  const auto is_silent = [&](const std::string& host) { return silent.contains(host); };
+  const bool have_all_answered =
+      std::ranges::none_of(options_.hosts, is_silent) && std::ranges::none_of(callers, is_silent);
+  if (!standing_.is_dispensable || age() < kGrace || !(have_all_answered || options_.may_be_new))
+    return false;
+  standing_ = env_.consult_head();  // Other hosts may have opened the store by now.
+  return standing_.is_dispensable && is_starting();
 }
 
 void LedgerAgent::give_up_disks() {
   opener_.withdraw_offer();
   env_.set_disks_aside();
   opener_.make_offer();
+  standing_ = {.live_store = standing_.live_store};
 }
 
 // ---- Without a ledger
@@ -331,7 +347,7 @@ Task<> LedgerAgent::search() {
       co_return refuse_job(other.obstacle);
   }
 
-  const uint64_t store = self_.store != 0 ? self_.store : peers_.best_known_store();
+  const uint64_t store = expected_store();
   if (is_held_by_another_store(store) || is_held_by_another_copy(answers)) co_return aim_at({});
   const auto first = std::ranges::min_element(answers, comes_before);
   if (first != answers.end() && comes_before(*first, self_) && first->state < State::waiting) {
@@ -405,7 +421,7 @@ bool LedgerAgent::should_coordinate(const Answers& answers) const {
   const Duration waited = loop_.now() - searching_since_;
   if (self_.order < kSeedHosts)
     return self_.order == 0 || waited >= std::min(options_.failure_timeout, kGrace / 2);
-  if (waited >= kGrace && heard_of_.ledger == 0 && can_do_without_disks()) return true;
+  if (waited >= kGrace && heard_of_.ledger == 0 && standing_.is_dispensable) return true;
   return waited >= kGrace && std::ranges::none_of(answers, [this](const LauncherStatus& other) {
            return may_coordinate(other) && comes_before(other, self_);
          });
@@ -417,10 +433,10 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   std::ranges::copy(hosts_of(record_.binding.members), std::back_inserter(hosts));
   hosts.push_back(options_.self);
   Answers offering = co_await ask(hosts);
-  if (store == 0) store = peers_.best_known_store();
+  if (store == 0) store = expected_store();
   const std::vector<std::string> callers = co_await ask_callers(store, offering);
   std::ranges::copy(callers, std::back_inserter(hosts));
-  if (store == 0) store = peers_.best_known_store();
+  if (store == 0) store = expected_store();
   if (self_.offer_id == 0 || is_held_by_another_store(store) || is_held_by_another_copy(offering))
     co_return;
   if (std::ranges::any_of(offering, is_opening)) co_return able_since_.reset();
@@ -434,20 +450,23 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   if (find_host(offering, options_.self) == nullptr) co_return;
   std::set<std::string> others(hosts.begin(), hosts.end());
   for (const LauncherStatus& each : offering) others.erase(each.host);
-  const OpeningTerms terms{
-      .listed = options_.hosts,
-      .callers = callers,
-      .silent_are_empty =
-          options_.may_be_new && age() >= kGrace && peers_.sign_of_a_store(others).empty(),
-      .unlisted_are_gone = options_.rebuild,
-      .may_have_sequel = peers_.is_superseded(store) && peers_.count_unheard() > 0,
-      .has_successor = peers_.has_successor(store) && peers_.count_unheard() > 0};
+  const OpeningTerms terms{.listed = options_.hosts,
+                           .callers = callers,
+                           .silent_are_empty = options_.may_be_new && age() >= kGrace &&
+                                               peers_.sign_of_a_store(others).empty(),
+                           .unlisted_are_gone = options_.rebuild};
   std::optional<OpeningPlan> plan;
+  bool is_refused = false;
   try {
     plan = co_await opener_.plan(offering, terms);
   } catch (const Error& refusal) {
     explain_refusal(refusal, others);
+    is_refused = true;
   }
+  const bool cannot_open =
+      plan ? !plan->record && !plan->may_have_rival && plan->refusal.empty() : is_refused;
+  if (cannot_open && !hears_of_ledger && may_restore_instead(others, callers))
+    co_return give_up_disks();
   if (!plan || self_.offer_id == 0) co_return;
   if (!plan->refusal.empty() && !hears_of_ledger) co_return refuse_job(plan->refusal);
   const size_t missed = missed_hosts_.size();
@@ -455,15 +474,6 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   // Hosts that have given up for the same reason are not what this one is waiting for.
   if (!plan->record && !hears_of_ledger && loop_.now() >= refusal_stands_until_)
     self_.obstacle = describe(*plan);
-  const auto is_missed = [&](const std::string& host) { return others.contains(host); };
-  const auto was_listed = [&](const std::string& host) {
-    return record_.once_listed.contains(host);
-  };
-  const bool lacks_only_unlisted = !plan->record && std::ranges::any_of(plan->silent, was_listed) &&
-                                   std::ranges::none_of(options_.hosts, is_missed) &&
-                                   std::ranges::none_of(callers, is_missed);
-  if (lacks_only_unlisted && !hears_of_ledger && age() >= kGrace && can_do_without_disks())
-    co_return give_up_disks();
   if (is_due(*plan, offering) && missed_hosts_.size() == missed && !awaits_promised_ledger())
     co_await open(*plan);
 }
@@ -789,8 +799,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
 
   opener_.withdraw_offer();
   self_.store = binding.store;
-  self_.is_superseded = false;
-  peers_.set_latest_store(0);
+  standing_ = {.live_store = standing_.live_store};
   options_.may_be_new = options_.rebuild = false;
   read_at_ = loop_.now();
   able_since_.reset();

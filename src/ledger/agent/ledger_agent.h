@@ -94,9 +94,14 @@ class LedgerAgent {
   }
   Task<Answers> ask(std::vector<std::string> hosts);
   std::vector<std::string> a_few_hosts();
+  uint64_t expected_store() const;
+  bool is_outdated() const { return !standing_.why_outdated.empty(); }
   bool is_held_by_another_store(uint64_t store);
   bool is_held_by_another_copy(const Answers& answers);
-  bool can_do_without_disks() const;
+  /// Whether it has yet to take part in a job. Only then may its disks be set aside.
+  bool is_starting() const;
+  bool may_restore_instead(const std::set<std::string>& silent,
+                           const std::vector<std::string>& callers);
   void give_up_disks();
 
   // Without a ledger.
@@ -156,6 +161,9 @@ class LedgerAgent {
   Duration sweep_due_{};
   /// When every listed host had first answered, while the store was contested.
   std::optional<Time> heard_all_at_;
+  /// As the head was last read, and when it may be read again.
+  DiskStanding standing_;
+  Time head_due_{};
 
   Opener opener_{loop_, env_, self_, record_, options_.hosts};
   Time leaving_since_{};

@@ -80,9 +80,17 @@ struct HostRecord {
 /// The number of an opening, and an epoch of its ledger.
 using PointInHistory = std::pair<uint64_t, uint64_t>;
 
-/// The latest authors of a disk's commits, newest first, each with its last epoch. It goes back
-/// through restores (checkpoint/format/descent.h).
-using CommitHistory = std::vector<std::pair<uint64_t, uint64_t>>;
+/// What the last head in the run's folder of checkpoints says of a host's disks.
+struct DiskStanding {
+  /// The store that the head names, or 0.
+  uint64_t live_store = 0;
+  /// The disks have another store of that run, and give way to the live one.
+  bool yields = false;
+  /// The job may restore the checkpoint in their place.
+  bool is_dispensable = false;
+  /// For the operator, why their store must not be opened. Empty if it may.
+  std::string why_outdated;
+};
 
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
 struct LauncherStatus {
@@ -100,11 +108,6 @@ struct LauncherStatus {
   MemberState member = MemberState::none;
   /// Names its present offer. 0 if it makes none.
   uint64_t offer_id = 0;
-  /// As of its last offer. The store's other hosts get only the latest entry.
-  CommitHistory history;
-  /// Whether the job's checkpoint had all that its disks have when it started. False from its first
-  /// ledger on.
-  bool is_superseded = false;
   /// That offer and its --hosts, if it was asked for them.
   wire::Offer offer;
   std::vector<std::string> listed;
@@ -188,10 +191,6 @@ struct OpeningTerms {
   /// The operator's word: --new, and --rebuild-ledger.
   bool silent_are_empty = false;
   bool unlisted_are_gone = false;
-  /// The store is no further than its checkpoint, from which other hosts may have gone on.
-  bool may_have_sequel = false;
-  /// The job has since run on another store, which any host may have by now.
-  bool has_successor = false;
   /// By host, as in LauncherStatus.
   std::map<std::string, PointInHistory> empty_since;
 };
@@ -257,10 +256,8 @@ class LedgerEnv {
   virtual PathChange path_change() const { return {}; }
   virtual bool has_gone_elsewhere(PathChange /*other*/) const { return false; }
   /// As in launcher/hosts/superseded_disks.h.
-  virtual bool are_disks_superseded() { return false; }
+  virtual DiskStanding consult_head() { return {}; }
   virtual void set_disks_aside() {}
-  virtual CommitHistory history_of_disks() { return {}; }
-  virtual uint64_t latest_store() { return 0; }
   /// As in recovery/reopen.
   virtual wire::DiskSummary in_brief(const wire::DiskSummary& disk) const = 0;
   virtual OpeningPlan plan_opening(std::span<const wire::Offer> offers,

@@ -35,7 +35,6 @@ std::vector<std::string> asked_by_all(const std::map<Names, Names>& hosts_by_lis
 
 void Opener::make_offer() {
   disks_ = env_.examine_disks();
-  self_.history = env_.history_of_disks();
   self_.offer_id = loop_.random() | 1;
   self_.store = 0;
   uint64_t recorded = 0;

@@ -54,44 +54,7 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
     if (is_foreign(self, answer)) entries_[answer.host].job = Entry::Job::another;
     if (entries_[answer.host].is_believed()) believed.push_back(std::move(answer));
   }
-  find_sequels();
   return believed;
-}
-
-void PeerTable::find_sequels() {
-  std::map<uint64_t, const CommitHistory*> foremost;
-  for (const auto& [host, entry] : entries_) {
-    const CommitHistory& history = entry.status.history;
-    if (entry.store() == 0 || history.empty()) continue;
-    const CommitHistory*& best = foremost[entry.store()];
-    if (best == nullptr || history.front().second > best->front().second) best = &history;
-  }
-  with_sequel_.clear();
-  for (const auto& [store, history] : foremost) {
-    const auto [author, epoch] = history->front();
-    for (const auto& [host, other] : entries_) {
-      if (other.store() == 0) continue;
-      const CommitHistory& later = other.status.history;
-      const auto shared = std::ranges::find(later, author, &CommitHistory::value_type::first);
-      if (shared != later.end() && shared->second >= epoch &&
-          foremost.at(other.store())->front().second > epoch)
-        with_sequel_.insert(store);
-    }
-  }
-  // One that has been opened may be further by now, and no second job may begin beside it.
-  for (const auto& [host, entry] : entries_) {
-    if (entry.status.binding.ledger != 0) with_sequel_.erase(entry.store());
-  }
-}
-
-bool PeerTable::is_superseded(uint64_t store) const {
-  return std::ranges::all_of(entries_, [store](const auto& entry) {
-    return entry.second.store() != store || entry.second.status.is_superseded;
-  });
-}
-
-bool PeerTable::must_heed(uint64_t store, uint64_t other) const {
-  return has_successor(store) && !has_sequel(other) && !is_superseded(other);
 }
 
 bool PeerTable::is_of_another_job(const std::string& host) const {
@@ -111,33 +74,29 @@ size_t PeerTable::sample_size() const { return std::min(listed_.size() / 2 + 1, 
 uint64_t PeerTable::best_known_store() const {
   std::map<uint64_t, int> hosts_by_store{{0, 0}};
   for (const auto& [host, entry] : entries_) hosts_by_store[entry.store()] += entry.store() != 0;
-  return std::ranges::max_element(hosts_by_store, {}, [](auto& each) { return each.second; })
-      ->first;
+  const auto weight = [this](auto& each) { return std::pair(is_at_work(each.first), each.second); };
+  return std::ranges::max_element(hosts_by_store, {}, weight)->first;
 }
 
-bool PeerTable::outvotes(uint64_t store) const {
-  const size_t others = std::ranges::count_if(entries_, [&](const auto& entry) {
-    const uint64_t other = entry.second.store();
-    return other != 0 && other != store && !has_sequel(other) && !must_heed(other, store);
-  });
-  return others >= sample_size() && 2 * others > count_believed();
+bool PeerTable::has_store(uint64_t store) const {
+  const auto has_it = [store](const auto& entry) { return entry.second.store() == store; };
+  return store != 0 && std::ranges::any_of(entries_, has_it);
+}
+
+bool PeerTable::is_at_work(uint64_t store) const {
+  const auto works_on_it = [store](const auto& entry) {
+    const LauncherStatus& status = entry.second.status;
+    return entry.second.store() == store && status.state == LauncherState::ready && status.busy &&
+           !status.job_is_over;
+  };
+  return store != 0 && std::ranges::count_if(entries_, works_on_it) >= kHostsToCommit;
 }
 
 bool PeerTable::is_contested(uint64_t store) const {
-  int own = 0, own_at_work = 0, others = 0, others_at_work = 0;
-  bool is_outdated = false;
-  for (const auto& [host, entry] : entries_) {
-    if (entry.store() == 0 || (entry.store() != store && has_sequel(entry.store()))) continue;
-    const LauncherStatus& status = entry.status;
-    const bool is_own = entry.store() == store;
-    ++(is_own ? own : others);
-    is_outdated = is_outdated || (!is_own && must_heed(store, entry.store()));
-    (is_own ? own_at_work : others_at_work) +=
-        status.state == LauncherState::ready && status.busy && !status.job_is_over;
-  }
-  if (others == 0 || own_at_work >= kHostsToCommit) return false;
-  return has_sequel(store) || is_outdated || others_at_work >= kHostsToCommit ||
-         own <= others + count_unheard();
+  const auto has_another = [store](const auto& entry) {
+    return entry.second.store() != 0 && entry.second.store() != store;
+  };
+  return std::ranges::any_of(entries_, has_another) && !is_at_work(store);
 }
 
 std::set<std::string> PeerTable::folders() const {
@@ -148,17 +107,12 @@ std::set<std::string> PeerTable::folders() const {
   return folders;
 }
 
-int PeerTable::count_unheard() const {
-  return int(std::ranges::count_if(listed_, [this](const std::string& host) {
-    return !entries_.contains(host) || !entries_.at(host).is_believed();
-  }));
-}
-
 bool PeerTable::has_last_words() const {
-  return count_unheard() == 0 && std::ranges::all_of(listed_, [this](const std::string& host) {
-           const Entry& entry = entries_.at(host);
-           return !entry.is_silent || entry.status.has_failed;
-         });
+  return std::ranges::all_of(listed_, [this](const std::string& host) {
+    const auto found = entries_.find(host);
+    return found != entries_.end() && found->second.is_believed() &&
+           (!found->second.is_silent || found->second.status.has_failed);
+  });
 }
 
 std::string PeerTable::describe_stores() const {

@@ -22,28 +22,18 @@ class PeerTable {
                                      std::vector<LauncherStatus> answers, Duration age,
                                      const LauncherStatus& self, uint64_t own_ledger);
 
-  /// The store on which the job has last run, as its folder of checkpoints says. 0 if unknown.
-  void set_latest_store(uint64_t store) { latest_store_ = store; }
-  bool has_successor(uint64_t store) const { return latest_store_ != 0 && latest_store_ != store; }
-
   /// Whether that host's last answer was from another job, or from a previous one that is over.
   bool is_of_another_job(const std::string& host) const;
-  /// Whether enough hosts have answered to tell which store most of them belong to.
+  /// Whether enough hosts have answered to show any other store.
   bool has_sample() const { return count_believed() >= sample_size(); }
-  /// The store that most hosts belong to, or 0.
+  /// The store that an empty host should expect: the one at work, or else the commonest. Or 0.
   uint64_t best_known_store() const;
-  /// Whether another store has gone on from a checkpoint of this one, beyond all of its hosts. It
-  /// is then contested, and counts against no other.
-  bool has_sequel(uint64_t store) const { return with_sequel_.contains(store); }
-  /// Whether none of its hosts is known to have more than the job's checkpoint.
-  bool is_superseded(uint64_t store) const;
-  /// How many listed hosts have not said which store they belong to, if any.
-  int count_unheard() const;
-  /// Whether most hosts belong to a store other than `store`.
-  bool outvotes(uint64_t store) const;
-  /// Whether some host belongs to another store, which this job could run on as well as on `store`.
-  /// A job runs on the store that its workers use already. If there is none, it runs on the one
-  /// that has more hosts than all others could have, even if the silent hosts were theirs.
+  /// Whether some host belongs to that store.
+  bool has_store(uint64_t store) const;
+  /// Whether the workers of enough hosts to commit are running on that store.
+  bool is_at_work(uint64_t store) const;
+  /// Whether some host belongs to another store, while no job is at work on `store`. No count of
+  /// hosts can tell which of the two is meant.
   bool is_contested(uint64_t store) const;
   /// In words for the operator, which hosts belong to which store.
   std::string describe_stores() const;
@@ -68,15 +58,9 @@ class PeerTable {
   };
   size_t count_believed() const;
   size_t sample_size() const;
-  void find_sequels();
-  /// Whether `store` is not the latest, and `other` may have saved what no store and no checkpoint
-  /// has. No number of hosts outweighs that.
-  bool must_heed(uint64_t store, uint64_t other) const;
 
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;
-  std::set<uint64_t> with_sequel_;
-  uint64_t latest_store_ = 0;
 };
 
 /// Whether `peer` is neither of the store nor of the job of `self`. It then counts as silent.

@@ -107,6 +107,7 @@ wire::LedgerCopy copy_for_disk(const wire::LedgerRecord& record, const std::stri
   if (record.has_guest_run()) *copy.mutable_guest_run() = record.guest_run();
   *copy.mutable_finished_launches() = record.finished_launches();
   copy.set_lease_ms(record.lease_ms());
+  copy.set_checkpoint_folder(record.checkpoint_folder());
   copy.set_own_machine(machine);
   for (const std::string& drained : drained_for_good(record)) copy.add_drained(drained);
   if (!needs_quorums(record)) return copy;

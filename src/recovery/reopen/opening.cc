@@ -163,22 +163,19 @@ class Opening {
   }
 
   /// Silent hosts that are new to the store may have another, and run this very job on it. Of
-  /// two such groups only the larger goes on. Returns those hosts, unless they are the fewer, and
-  /// can't have the sequel of this store. Once the job has run on another, any silent host may.
+  /// two such groups only the larger goes on. Returns those hosts, unless they are the fewer.
   MachineNames possible_rivals(const ReopenPlan& base, const OpeningPlan& plan) const {
     const auto has_run_on_it = [&](const wire::Offer* offer) {
       return std::ranges::count(disks_[base.latest_ledger].ledger().launches(), offer->launch()) !=
              0;
     };
     if (terms_.silent_are_empty || std::ranges::any_of(offers_, has_run_on_it)) return {};
-    if (terms_.has_successor) return plan.silent;
     MachineNames strangers = plan.silent;
     for (const wire::Identity& known : base.record.identities()) strangers.erase(known.machine());
     for (const wire::Offer* offer : offers_) {
       for (const std::string& host : offer->once_listed()) strangers.erase(host);
     }
-    return strangers.size() < answers_.witnesses.size() && !terms_.may_have_sequel ? MachineNames()
-                                                                                   : strangers;
+    return strangers.size() < answers_.witnesses.size() ? MachineNames() : strangers;
   }
 
   /// The silent hosts that were listed when the base was committed, or since. One of the base's two

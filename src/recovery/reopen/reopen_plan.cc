@@ -211,6 +211,7 @@ wire::LedgerRecord first_record(const Disks& disks, const Disks& chosen, uint64_
   record.set_commit_epoch(leader.committed().commit().epoch());
   record.set_map_digest(leader.committed().map_digest());
   record.set_copies(old.copies());
+  record.set_checkpoint_folder(old.checkpoint_folder());
   *record.mutable_identities() = old.identities();
   for (const std::string& machine : old.drained()) {
     wire::Drain& drain = *record.add_drains();

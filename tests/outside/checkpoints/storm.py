@@ -138,10 +138,16 @@ def read_stopped_store(least_step):
         broken("the stopped store can't be checkpointed")
 
 
+last_codes = []
+
+
 def allocation(cluster):
     """Returns whether the program has finished."""
     before = checkpointed_step()
-    cluster.launch(["--cache", "4MiB", "--block-size", "4KiB", "--failure-timeout", 2,
+    # The last job is dead. Only one that has stopped at a checkpoint must leave no need to say so.
+    head = max((int(each.name[5:]) for each in CHECKPOINTS.glob("head-*")), default=0)
+    word = ["--abandon-store", head] if head and STOPPED not in last_codes else []
+    cluster.launch([*word, "--cache", "4MiB", "--block-size", "4KiB", "--failure-timeout", 2,
                     "--checkpoint", CHECKPOINTS, "--keep-checkpoints", draw.randint(1, 3),
                     "--checkpoint-every", draw.choice(["1ms", "20ms", "200ms"]), "--run", "storm",
                     "--resume", "--", sys.executable, HERE / "program.py", SEED, STEPS])
@@ -168,6 +174,7 @@ def allocation(cluster):
         draw.choice(list(launchers)).send_signal(signal.SIGUSR1)
     wait(45)
     codes, steps = [each.poll() for each in launchers], saved_steps(launchers)
+    last_codes[:] = codes
     logs = [each.log.name for each in launchers]
     cluster.crash()
     if not set(codes) <= {0, -signal.SIGKILL if ending == "crash" else STOPPED}:

@@ -41,7 +41,8 @@ struct Job : Script {
   }
 
   static Scenario with_checkpoints(Scenario scenario) {
-    scenario.checkpoint = {.folder = "shared", .interval = 5ms};
+    scenario.checkpoint.folder = "shared";
+    scenario.checkpoint.interval = 5ms;
     return scenario;
   }
   static std::vector<Body> program(const Body& body) {
@@ -54,6 +55,9 @@ struct Job : Script {
   Manifest last() {
     return run_now(checkpoint::read_last(*cluster.checkpoints.durable_part().look()))
         .value_or(Manifest());
+  }
+  checkpoint::Head head() {
+    return run_now(checkpoint::read_last_head(*cluster.checkpoints.durable_part().look()));
   }
   void go_on_from(Job& earlier) {
     cluster.checkpoints.files = earlier.cluster.checkpoints.durable_part().files;
@@ -96,8 +100,11 @@ uint64_t commits_during_a_checkpoint(Scenario scenario, bool blocks_commits) {
   scenario.checkpoint.blocks_commits = blocks_commits;
   Script job(scenario, Job::program(rewrite));
   SimFolder& folder = job.cluster.checkpoints;
+  const auto is_of_checkpoint = [](const auto& file) {
+    return checkpoint::parse_name(file.first).has_value();
+  };
+  job.run_until([&] { return std::ranges::any_of(folder.files, is_of_checkpoint); });
   folder.latency = 200ms;
-  job.run_until([&] { return !folder.files.empty(); });
   const uint64_t first = job.cluster.oracle.ledger().commit_epoch();
   job.run_until([&] { return run_now(checkpoint::read_last(*folder.look())).has_value(); });
   return job.cluster.oracle.ledger().commit_epoch() - first;
@@ -123,6 +130,7 @@ TEST(Checkpoints, SurviveFaultsWhileTheyAreWrittenAndRestored) {
     }
     scenario.machines.assign(3 + scenario.seed % 2, 1 + int(scenario.seed % 2));
     scenario.seed += 1000;
+    scenario.checkpoint.abandoned_head = first.head().number;
     Job second(scenario);
     second.go_on_from(first);
     second.run_until(
@@ -208,7 +216,21 @@ TEST(Checkpoints, AStopIsToldOnlyOnceTheLastCommitIsDurable) {
     job.cluster.world.run_for(2s);
     EXPECT_EQ(job.cluster.oracle.ledger().commit_epoch(), epoch);
     EXPECT_EQ(job.cluster.report.counts["sim.stops_told"], 4);
+    EXPECT_FALSE(job.head().is_open);
     return job.cluster.report.counts;
+  });
+}
+
+TEST(Checkpoints, NoCommitFollowsAClosedHeadWhateverFailsAtAStop) {
+  with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    Job job(scenario);
+    job.run_to_epoch(3);
+    job.cluster.nodes.back().process->worker()->checkpoints().ask(1, /*stops=*/true);
+    job.run_until([&] { return !job.head().is_open; });
+    job.faults.cut_all_power(10ms);  // So every worker forgets the stop.
+    job.run_to_epoch(job.head().epoch + 1);
+    EXPECT_TRUE(job.head().is_open);
+    return job.finish_with_a_checkpoint();
   });
 }
 
@@ -236,7 +258,7 @@ TEST(Checkpoints, ASharedFileThatHasRottedIsWrittenAgain) {
   });
 }
 
-TEST(Checkpoints, ASlowCheckOfSharedFilesHoldsUpNeitherCommitsNorAStop) {
+TEST(Checkpoints, ASlowCheckOfSharedFilesHoldsUpNoCommitAndIsNotCutShortByAStop) {
   const Body create_large = [](Client& client) -> Task<> {
     co_await create(client, 90 * kExtentBytes);
     co_await rewrite(client);
@@ -254,8 +276,9 @@ TEST(Checkpoints, ASlowCheckOfSharedFilesHoldsUpNeitherCommitsNorAStop) {
   job.cluster.nodes.back().process->worker()->checkpoints().ask(1, /*stops=*/true);
   const Duration asked = job.cluster.world.now();
   job.run_until([&] { return job.cluster.report.counts["sim.stops_told"] == 2; });
-  // A minute for the check, and the rest for reading manifests.
-  EXPECT_LT((job.cluster.world.now() - asked) / 1s, 120);
+  // One whole check, and not the rest of the earlier one besides.
+  EXPECT_GT((job.cluster.world.now() - asked) / 1s, 7 * 60);
+  EXPECT_LT((job.cluster.world.now() - asked) / 1s, 10 * 60);
 }
 
 TEST(Checkpoints, TakeNoMoreRoomAfterAnInterruption) {
@@ -266,6 +289,7 @@ TEST(Checkpoints, TakeNoMoreRoomAfterAnInterruption) {
       std::set<uint64_t> attempts;
       uint64_t last = 0;
       for (const auto& [name, file] : job.cluster.checkpoints.files) {  // Manifests come first.
+        if (name.starts_with("head-") || name.starts_with("draft-head-")) continue;
         const checkpoint::ParsedName parsed = checkpoint::parse_name(name).value();
         if (parsed.kind == checkpoint::FileKind::manifest) last = parsed.sequence;
         if (parsed.sequence > last && !file->bytes.empty()) attempts.insert(parsed.attempt);

@@ -40,6 +40,9 @@ void audit(Cluster& cluster, std::set<uint64_t>& compared) try {
     for (const checkpoint::DataFile& file : manifest.files()) {
       run_now(checkpoint::DataFileReader::open(*folder, file, kBlockBytes));
     }
+    // The oracle learns of another store's commits by the restore, which follows the first head.
+    const wire::LedgerRecord& ledger = cluster.oracle.ledger();
+    if (manifest.store() != ledger.store() && ledger.commit_epoch() == 0) continue;
     if (!compared.insert(sequence).second) continue;
     Blocks expected;
     for (const auto& [block, bytes] :

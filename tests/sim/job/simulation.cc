@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/format/heads.h"
 #include "ledger/record/quorum.h"
+#include "platform/disk/posix_folder.h"
 #include "sim/job/checkpoint_audit.h"
 #include "sim/job/nemesis.h"
 #include "sim/job/opening_audit.h"
@@ -32,6 +34,10 @@ class Simulation {
     cluster_.checkpoints.files = earlier->cluster_.checkpoints.durable_part().files;
     cluster_.oracle.allow_restore_from(earlier->cluster_.oracle);
     cluster_.relaunch();
+  }
+
+  uint64_t last_head() {
+    return run_now(checkpoint::read_last_head(*cluster_.checkpoints.durable_part().look())).number;
   }
 
   /// False if the job ends or stands still before it has a checkpoint and has passed that epoch.
@@ -132,6 +138,7 @@ Report simulate(const Scenario& scenario) {
   // Other machines, with other faults, go on from the folder as it is now.
   Scenario next = Scenario::of_seed(scramble(scenario.seed));
   next.checkpoint = scenario.checkpoint;
+  next.checkpoint.abandoned_head = first.last_head();
   next.cache_blocks = scenario.cache_blocks;  // The program pins as much as that allows.
   next.verbose = scenario.verbose;
   Report restored = Simulation(next, &first).run();

@@ -6,25 +6,20 @@
 namespace epocharray {
 namespace {
 
-TEST(PeerTable, OnlyTheLatestStoreWinsOverOneThatIsAheadOfTheCheckpoint) {
-  constexpr uint64_t kLarger = 1, kSmaller = 3, kAbsent = 5;
+TEST(PeerTable, NoCountOfHostsChoosesBetweenTwoStoresButAJobAtWorkDoes) {
+  constexpr uint64_t kLarger = 1, kSmaller = 3;
   const std::vector<std::string> hosts{"a", "b", "c", "d", "e"};
-  for (const bool is_superseded : {false, true}) {
+  for (const bool is_at_work : {false, true}) {
     std::vector<LauncherStatus> answers;
-    answers.reserve(hosts.size());
     for (const std::string& host : hosts) {
-      answers.push_back(
-          {.host = host, .store = host < "d" ? kLarger : kSmaller, .is_superseded = is_superseded});
+      answers.push_back({.host = host, .store = host < "d" ? kLarger : kSmaller});
+      if (is_at_work && host >= "d") answers.back().state = LauncherState::ready;
     }
-    for (const uint64_t latest : {uint64_t{0}, kLarger, kSmaller, kAbsent}) {
-      PeerTable peers(hosts);
-      peers.set_latest_store(latest);
-      peers.update(hosts, answers, Duration(), answers.front(), 0);
-      const bool larger_wins = latest == 0 || latest == kLarger || is_superseded;
-      EXPECT_EQ(peers.is_contested(kLarger), !larger_wins) << latest;
-      EXPECT_EQ(peers.outvotes(kSmaller), larger_wins) << latest;
-      EXPECT_TRUE(peers.is_contested(kSmaller));
-    }
+    PeerTable peers(hosts);
+    peers.update(hosts, answers, Duration(), answers.front(), 0);
+    EXPECT_TRUE(peers.is_contested(kLarger));
+    EXPECT_EQ(peers.is_contested(kSmaller), !is_at_work);
+    EXPECT_EQ(peers.best_known_store(), is_at_work ? kSmaller : kLarger);
   }
 }
 

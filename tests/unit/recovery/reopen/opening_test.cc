@@ -233,17 +233,6 @@ TEST_F(Opening, AStoreMustOutnumberTheSilentHostsThatNeverHadIt) {
   EXPECT_TRUE(plan("abc", "abcxyz").record) << "a running job has only lost its ledger";
 }
 
-TEST_F(Opening, AStoreThatHasASuccessorWaitsEvenForItsOwnHosts) {
-  record("abcd", 5, "abcd");
-  EXPECT_TRUE(plan("abc", "abcd").record);
-  terms_.has_successor = true;
-  EXPECT_FALSE(plan("abc", "abcd").record);
-  EXPECT_THAT(plan("abc", "abcd").silent, ElementsAre("d"));
-  EXPECT_TRUE(plan("abcd", "abcd").record);
-  terms_.silent_are_empty = true;
-  EXPECT_TRUE(plan("abc", "abcd").record);
-}
-
 TEST_F(Opening, ALoneWitnessNeedsItsMarkOrTheOperatorsWord) {
   record("a", 5, "ab");
   EXPECT_FALSE(plan("ab", "ab").record);

@@ -1,0 +1,250 @@
+#include "checkpoint/format/heads.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <sstream>
+
+#include "base/hash.h"
+#include "checkpoint/format/descent.h"
+#include "checkpoint/format/names.h"
+#include "epocharray/errors.hpp"
+
+namespace epocharray::checkpoint {
+namespace {
+
+constexpr size_t kMaxHeadBytes = 1 << 20;
+
+std::string with_checksum(std::string_view lines) {
+  return fmt::format("{}checksum {:08x}\n", lines, checksum(std::as_bytes(std::span(lines))));
+}
+
+std::string on_one_line(std::string text) {
+  std::ranges::replace(text, '\n', ' ');
+  return text;
+}
+
+std::string encode(const Head& head) {
+  return with_checksum(fmt::format(
+      "head {}\nstate {}\nstore {:016x}\nepoch {}\ncheckpoint {}\nrun {}\ncommand {}\n"
+      "digest {:016x}\nbegan-anew {:d}\nlaunch {:016x}\nholder {}\nallocation {}\n",
+      head.number, head.is_open ? "open" : "closed", head.store, head.epoch, head.sequence,
+      on_one_line(head.run.name()), on_one_line(head.run.words()), head.run.resume_digest(),
+      head.began_anew, head.launch, on_one_line(head.holder), on_one_line(head.allocation)));
+}
+
+/// Nothing if the text is damaged, or is that of another number.
+std::optional<Head> decode(const std::string& text, uint64_t number) {
+  if (text != with_checksum(text.substr(0, text.rfind("checksum ")))) return std::nullopt;
+  std::map<std::string, std::string> values;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    const size_t space = line.find(' ');
+    values[line.substr(0, space)] = line.substr(space + 1);
+  }
+  const auto integer = [&](const char* key, int base) {
+    return strtoull(values[key].c_str(), nullptr, base);
+  };
+  if (integer("head", 10) != number) return std::nullopt;
+  Head head{.number = number,
+            .is_open = values["state"] != "closed",
+            .store = integer("store", 16),
+            .epoch = integer("epoch", 10),
+            .sequence = integer("checkpoint", 10),
+            .began_anew = integer("began-anew", 10) != 0,
+            .launch = integer("launch", 16),
+            .holder = values["holder"],
+            .allocation = values["allocation"]};
+  head.run.set_name(values["run"]);
+  head.run.set_words(values["command"]);
+  head.run.set_resume_digest(integer("digest", 16));
+  return head;
+}
+
+Task<std::string> read_text(SharedFile* file) {
+  if (file == nullptr) co_return "";
+  const Buffer bytes = Buffer::of(std::string(std::min(file->bytes(), kMaxHeadBytes), '\0'));
+  const size_t count = co_await file->read(0, bytes);
+  co_return std::string(bytes.view().substr(0, count));
+}
+
+Task<std::string> write_draft(SharedFolder& folder, std::string text, uint64_t random) {
+  const std::vector<std::string> name{head_draft_name(random)};
+  std::exception_ptr error;
+  try {
+    const std::unique_ptr<SharedFile> file = co_await folder.create(name[0]);
+    const Buffer bytes = Buffer::of(std::move(text));
+    co_await file->write(0, bytes);
+    co_await file->sync();
+    co_return name[0];
+  } catch (const std::system_error&) {
+    error = std::current_exception();
+  }
+  co_await folder.remove(name);
+  std::rethrow_exception(error);
+}
+
+Task<bool> name_draft(SharedFolder& folder, std::string draft, std::string name) {
+  const bool is_named = co_await folder.rename_if_free(draft, name);
+  const std::vector<std::string> drafts{draft};
+  if (!is_named) co_await folder.remove(drafts);
+  co_return is_named;
+}
+
+/// Whether nothing shows that a job has used the folder, as after `epocharray checkpoint`. It then
+/// names no store. Release 0.2.0, which let no files be shared, gave every checkpoint a run.
+Task<bool> is_backup(SharedFolder& folder, const std::vector<std::string>& names) {
+  if (std::ranges::any_of(names, is_name_of_mark)) co_return false;
+  const std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  for (const uint64_t sequence : sequences) {
+    std::optional<Manifest> each;
+    try {
+      each = co_await read_manifest(folder, sequence);
+    } catch (const DataUnavailable&) {
+      continue;  // No restore passes over a damaged last one.
+    }
+    if (each && (each->head() != 0 || (each->run() != 0 && each->may_be_shared()))) co_return false;
+  }
+  co_return true;
+}
+
+/// Whether an older release's marks show that its job ended at `last`, and not at an earlier one.
+Task<bool> has_ended_at(SharedFolder& folder, const std::vector<std::string>& names,
+                        const Manifest& last) {
+  const wire::Run run = run_of(last);
+  const std::unique_ptr<SharedFile> success = co_await folder.open(success_mark_name(run.id()));
+  if (success && success->bytes() == 0 && run.state() == wire::Run::FINISHED) co_return true;
+  std::optional<int64_t> stopped_ns;
+  int64_t worked_ns = 0;
+  for (const std::string& name : names) {
+    const bool is_stop = name.starts_with(kStopMarkPrefix);
+    if (!is_stop && name != kLatestStoreName && !parse_name(name)) continue;
+    const std::unique_ptr<SharedFile> file = co_await folder.open(name);
+    if (file && is_stop) stopped_ns = std::max(stopped_ns.value_or(0), file->modified_unix_ns());
+    if (file && !is_stop) worked_ns = std::max(worked_ns, file->modified_unix_ns());
+  }
+  co_return stopped_ns&&* stopped_ns >= worked_ns;
+}
+
+Task<Head> imply_head(SharedFolder& folder, const std::vector<std::string>& names) {
+  const SeriesEnd end = co_await read_end(folder);
+  Head head{.is_implied = true};
+  if (end.last_sound) head.run = run_of(*end.last_sound).command();
+  const bool names_no_store = co_await is_backup(folder, names);
+  if (names_no_store) co_return head;
+  head.number = 1;
+  head.is_open = true;
+  head.holder = "an older release";
+  const std::unique_ptr<SharedFile> note = co_await folder.open(kLatestStoreName);
+  const std::string noted = co_await read_text(note.get());
+  head.store = strtoull(noted.c_str(), nullptr, 16);
+  if (!end.last_sound || !end.damage.empty()) co_return head;
+  const Manifest& last = *end.last_sound;
+  if (!note) head.store = last.store();
+  if (head.store != last.store()) co_return head;
+  const bool has_ended = co_await has_ended_at(folder, names, last);
+  head.is_open = !has_ended;
+  head.sequence = last.sequence();
+  co_return head;
+}
+
+Task<> convert(SharedFolder& folder, Head implied, uint64_t random) {
+  const std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  if (implied.number == 0 && sequences.empty()) co_return;
+  Manifest barrier;
+  barrier.add_required_features(kHeadsFeature);
+  const std::string first = co_await write_draft(folder, encode_manifest(barrier), random);
+  co_await name_draft(folder, first, manifest_name(kBarrierSequence));
+  if (implied.number == 0) co_return;
+  const std::string second = co_await write_draft(folder, encode(implied), random);
+  co_await name_draft(folder, second, head_name(implied.number));
+}
+
+}  // namespace
+
+Task<Head> read_last_head(SharedFolder& folder) {
+  const std::vector<std::string> names = co_await folder.list();
+  const uint64_t number = last_head_among(names);
+  if (number == 0) co_return co_await imply_head(folder, names);
+  const std::unique_ptr<SharedFile> file =
+      co_await folder.open(head_name(number), Caching::bypassed);
+  const std::string text = co_await read_text(file.get());
+  Head head = decode(text, number)
+                  .value_or(Head{.number = number, .is_open = true, .holder = "an unknown job"});
+  if (head.is_open || head.sequence == 0) co_return head;
+  const std::vector<uint64_t> sequences = co_await list_sequences(folder);
+  head.is_open = sequences.empty() || sequences.back() < head.sequence;
+  co_return head;
+}
+
+Task<Head> read_last_head_if_any(SharedFolder& folder) {
+  try {
+    co_return co_await read_last_head(folder);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+  }
+  co_return Head();
+}
+
+bool has_begun_anew(const Head& head, const std::optional<Manifest>& last) {
+  return head.began_anew && (!last || last->head() < head.number);
+}
+
+Head closed_at(Head open, const Manifest& last) {
+  open.is_open = false;
+  open.epoch = last.commit().epoch();
+  open.sequence = last.sequence();
+  open.began_anew = has_begun_anew(open, last);
+  return open;
+}
+
+Task<std::string> draft_head(SharedFolder& folder, Head last, Head next, uint64_t random) {
+  if (last.is_implied) co_await convert(folder, last, random);
+  next.number = last.number + 1;
+  co_return co_await write_draft(folder, encode(next), random);
+}
+
+Task<bool> add_head(SharedFolder& folder, const Head& last, std::string draft) {
+  return name_draft(folder, std::move(draft), head_name(last.number + 1));
+}
+
+bool is_live(const Head& head, const std::optional<Manifest>& last, const Manifest& store) {
+  if (last && !descends_from(store, *last)) return false;
+  if (head.store == store.store()) return true;
+  // Another store has stopped at the very commit that this one has, or there has been none.
+  return !head.is_open && (head.store == 0 || (last && descends_from(*last, store)));
+}
+
+Task<> check_is_live(SharedFolder& recorded, const Head& head, const Manifest& store) {
+  if (head.number == 0) throw UsageError(why_folder_is_gone(recorded.path()));
+  const SeriesEnd end = co_await read_end(recorded);
+  if (!is_live(head, end.last_sound, store)) throw UsageError(why_outdated(recorded.path(), head));
+}
+
+std::string why_head_is_open(const std::string& folder, const Head& head) {
+  return fmt::format(
+      "head {1} of {0} is open: the job of {2} may still be running on another store, or have "
+      "saved more there than the checkpoints have. Nothing was changed. Start the job on that "
+      "store. Or, if you are sure that the job is dead, give up what only that store has: add "
+      "--abandon-store {1}",
+      folder, head.number, head.holder);
+}
+
+std::string why_outdated(const std::string& folder, const Head& head) {
+  return fmt::format(
+      "this store is outdated: its run has gone on without it, by head {1} of {0}, which {2} has "
+      "made. Nothing was changed. Use that store, or the checkpoints in {0}. To use this store as "
+      "it is, and apart from that run, give its next job --checkpoint none",
+      folder, head.number, head.holder);
+}
+
+std::string why_folder_is_gone(const std::string& folder) {
+  return fmt::format(
+      "this store's run keeps its checkpoints in {}, which is missing or has been emptied, so the "
+      "store may be outdated. Nothing was changed. If that folder has moved, name it with "
+      "--checkpoint. If it is gone for good, give the store's next job --checkpoint none",
+      folder);
+}
+
+}  // namespace epocharray::checkpoint

@@ -1,0 +1,132 @@
+#include "checkpoint/format/heads.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "base/files.h"
+#include "checkpoint/format/names.h"
+#include "epocharray/errors.hpp"
+#include "platform/disk/posix_folder.h"
+#include "unit/temporary_folder.h"
+
+namespace epocharray::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr uint64_t kStore = 0xab;
+constexpr uint64_t kRun = 7;
+
+class Heads : public testing::Test {
+ protected:
+  Head last() { return run_now(read_last_head(*folder_)); }
+
+  bool add_after(const Head& before, const Head& next) {
+    const std::string draft = run_now(draft_head(*folder_, before, next, ++random_));
+    return run_now(add_head(*folder_, before, draft));
+  }
+
+  Manifest next_manifest(wire::Run::State state = wire::Run::UNFINISHED, uint64_t run = kRun) {
+    wire::Snapshot snapshot;
+    snapshot.set_run(kRun);
+    snapshot.mutable_whole_run()->set_id(kRun);
+    snapshot.mutable_whole_run()->set_state(state);
+    snapshot.mutable_whole_run()->mutable_command()->set_name("r");
+    Manifest manifest;
+    manifest.set_sequence(run_now(read_end(*folder_)).next_sequence);
+    manifest.set_block_bytes(4096);
+    manifest.set_store(kStore);
+    manifest.set_run(run);
+    manifest.set_may_be_shared(true);
+    manifest.set_metadata(snapshot.SerializeAsString());
+    return manifest;
+  }
+
+  void save(const Manifest& manifest) {
+    Draft draft = run_now(begin_attempt(*folder_, manifest.sequence(), ++random_));
+    run_now(publish(*folder_, manifest, draft));
+  }
+
+  /// `age` is negative for a file that is later than those before.
+  void write(const std::string& name, const std::string& text, std::chrono::seconds age) {
+    std::ofstream(path_ / name) << text;
+    fs::last_write_time(path_ / name, fs::file_time_type::clock::now() - age);
+  }
+
+  TemporaryFolder temporary_;
+  const fs::path path_ = temporary_.path();
+  const std::unique_ptr<SharedFolder> folder_ = posix_folder(path_);
+  uint64_t random_ = 0;
+};
+
+TEST_F(Heads, OnlyOneOfTwoJobsGetsANumber) {
+  const Head none = last();
+  EXPECT_EQ(none.number, 0);
+  EXPECT_TRUE(add_after(none, {.is_open = true, .store = 1, .holder = "two\nlines"}));
+  EXPECT_FALSE(add_after(none, {.is_open = true, .store = 2}));
+  EXPECT_EQ(last().store, 1);
+  EXPECT_EQ(last().holder, "two lines");
+  EXPECT_THAT(run_now(folder_->list()), testing::ElementsAre("head-1"));
+}
+
+TEST_F(Heads, ACheckpointIsPublishedOnlyUnderTheLast) {
+  add_after(last(), {.is_open = true});
+  Manifest manifest = next_manifest();
+  put_under_head(manifest, 1);
+  add_after(last(), {.is_open = true});
+  EXPECT_THROW(save(manifest), UsageError);
+  put_under_head(manifest, 2);
+  save(manifest);
+}
+
+TEST_F(Heads, AnOldFolderIsClosedOnlyByAStopThatFollowsAllItsWork) {
+  save(next_manifest());
+  EXPECT_TRUE(last().is_open);
+  EXPECT_EQ(last().store, kStore);
+  write("stopped-01", "", 10s);
+  EXPECT_TRUE(last().is_open) << "a later job has taken that checkpoint";
+  write("stopped-02", "", -10s);
+  EXPECT_FALSE(last().is_open);
+  write(kLatestStoreName, "ab\n", 20s);
+  EXPECT_FALSE(last().is_open);
+  write(kLatestStoreName, "ab\n", -20s);
+  EXPECT_TRUE(last().is_open) << "the run has come back to that store since";
+  for (const char* other : {"cd\n", ""}) {
+    write(kLatestStoreName, other, 20s);
+    EXPECT_TRUE(last().is_open);
+    EXPECT_NE(last().store, kStore);
+  }
+}
+
+TEST_F(Heads, AnOldFolderIsClosedByTheSuccessOfItsLastRun) {
+  save(next_manifest());
+  write(success_mark_name(kRun), "", 0s);
+  EXPECT_TRUE(last().is_open);
+  save(next_manifest(wire::Run::FINISHED));
+  EXPECT_FALSE(last().is_open);
+  EXPECT_EQ(last().run.name(), "r");
+  write(success_mark_name(kRun), "failed 1\n", 0s);
+  EXPECT_TRUE(last().is_open);
+}
+
+TEST_F(Heads, ABackupNamesNoStore) {
+  save(next_manifest(wire::Run::UNFINISHED, /*run=*/0));
+  EXPECT_EQ(last().number, 0);
+  write(kLatestStoreName, "ab\n", 0s);
+  EXPECT_TRUE(last().is_open);
+}
+
+TEST_F(Heads, AConvertedFolderEndsInAManifestThatOlderReleasesRefuse) {
+  save(next_manifest());
+  EXPECT_TRUE(add_after(last(), {.is_open = true}));
+  EXPECT_EQ(last().number, 2);
+  EXPECT_TRUE(fs::exists(path_ / "head-1"));
+  EXPECT_THAT(read_file(path_ / "checkpoint-999999999999").value(), testing::HasSubstr("heads"));
+  EXPECT_THAT(run_now(list_sequences(*folder_)), testing::ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace epocharray::checkpoint

@@ -20,7 +20,15 @@
 set -eu
 
 allocation=$SLURM_JOB_ID${SLURM_RESTART_COUNT:+-$SLURM_RESTART_COUNT}
-store=${STORE:-/tmp/epocharray-$USER-$allocation}     # On each node's own disk.
+# The store lies on each node's own disk. A /tmp that is in memory would lose it with the power.
+for disk in /tmp/ /var/tmp/ none; do
+  [[ $(stat -f -c %T "$disk" 2>&1) == @(tmpfs|ramfs) ]] || break
+done
+if [[ $disk == none && -z ${STORE:-} ]]; then
+  echo "The nodes' temporary folders are in memory. Set STORE to a folder on their own disks." >&2
+  exit 2
+fi
+store=${STORE:-${disk}epocharray-$USER-$allocation}
 checkpoints=${CHECKPOINTS:-checkpoints-$SLURM_JOB_ID} # These two in folders that all nodes see.
 secret=$HOME/.epocharray-secret
 [[ -e $secret ]] || (umask 077 && od -An -N32 -tx8 /dev/urandom > "$secret")
@@ -32,7 +40,7 @@ mkdir "$logs"
 # the checkpoints, as after a preemption.
 unsaved=epocharray-$SLURM_JOB_ID.unsaved
 nodes=${SLURM_JOB_NODELIST:-$allocation}
-stores=/tmp/epocharray-$USER-$SLURM_JOB_ID
+stores=${disk}epocharray-$USER-$SLURM_JOB_ID
 parked=epocharray-$SLURM_JOB_ID.stores
 # These options keep a step running when a node fails or ends early, whatever the site's defaults.
 on_each_node() { srun --no-kill --kill-on-bad-exit=0 --wait=0 "$@"; }
@@ -54,20 +62,47 @@ for old in "$0" "$0"-[0-9]*; do
 done'
 if [[ -z ${STORE:-} ]]; then
   if [[ -e $unsaved ]]; then
-    # Go on from that store if all of it is here. Otherwise keep it.
+    # Go on from that store on the same nodes, if any still has its part. Otherwise keep it.
     if read -r last_nodes last_store < "$unsaved" && [[ $last_nodes == "$nodes" ]] &&
-      on_each_node test -d "$last_store"; then
+      ! on_each_node test ! -d "$last_store"; then
       store=$last_store
     else
       on_each_node sh -c "$park" "$stores" "$parked" || true
     fi
   elif [[ $allocation != "$SLURM_JOB_ID" ]]; then
-    # Slurm does not empty /tmp, and this job's earlier stores would only take room.
+    # This job's earlier stores would only take room.
     on_each_node sh -c 'rm -rf -- "$0" "$0.moved" "$0"-[0-9]*' "$stores" || true
     rm -rf -- "$parked"
   fi
   echo "$nodes $store" > "$unsaved"
   sync "$unsaved"
+fi
+
+# If no node has the folder yet, the job need not wait for one that is late.
+options=()
+if [[ $store == "$stores${allocation#"$SLURM_JOB_ID"}" ]] || on_each_node test ! -e "$store"; then
+  options+=(--new)
+fi
+
+# Whether Slurm has ended the allocation with this job id, count of requeues and cluster.
+has_ended() {
+  [[ -n ${1:-} && ${3:-} == "${SLURM_CLUSTER_NAME:-}" ]] || return 1
+  if [[ $1 == "$SLURM_JOB_ID" ]]; then
+    (($2 < ${SLURM_RESTART_COUNT:-0}))
+    return
+  fi
+  case $(squeue --noheader --states all --jobs "$1" --format %T 2>&1) in
+    BOOT_FAIL | CANCELLED | COMPLETED | DEADLINE | FAILED | NODE_FAIL | OUT_OF_MEMORY | TIMEOUT | \
+      *'Invalid job id'*) ;;
+    *) return 1 ;;
+  esac
+}
+# The last head of the checkpoints stays open if its job did not stop at one. If that job is dead,
+# this one may go back to the checkpoint. It does so only if it can't open that job's store.
+head=$(ls "$checkpoints" 2>/dev/null | sed -n 's/^head-\([0-9]*\)$/\1/p' | sort -n | tail -n 1)
+if [[ -n $head ]] && grep -qx 'state open' "$checkpoints/head-$head"; then
+  read -ra holder <<< "$(sed -n 's/^allocation //p' "$checkpoints/head-$head")"
+  if has_ended "${holder[@]}"; then options+=(--abandon-store "$head"); fi
 fi
 
 # One task of a job array has the id of the whole array.
@@ -92,7 +127,7 @@ trap requeue_at_time_limit EXIT
 status=0
 on_each_node --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
-  --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" \
+  --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" "${options[@]}" \
   --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?
 
 # srun exits with its tasks' highest code, which may be that of a node that failed long ago.

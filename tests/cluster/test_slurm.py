@@ -93,6 +93,18 @@ def test_a_job_requeues_itself_and_goes_on_elsewhere(cluster, right_answers):
     assert not any((cluster.disk(host) / "store").exists() for host in used)
 
 
+def test_a_preempted_job_abandons_its_store_if_the_disks_were_emptied(cluster, right_answers):
+    job = submit(cluster)
+    wait_for_gravity(cluster, job)
+    cluster.run("scontrol", "requeue", job)
+    wait_until(lambda: cluster.state(job) == "PENDING", "the requeue")
+    for host in range(1, 5):
+        shutil.rmtree(cluster.disk(host) / "store")
+    cluster.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    assert cluster.wait_for_end(job) == "COMPLETED"
+    assert [result_of(cluster, f"{job}-1")[key] for key in ANSWERS] == right_answers
+
+
 def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
     (folder / "srun").symlink_to(shutil.which("echo"))
     job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "SLURM_JOB_ID": "7"}
@@ -103,9 +115,14 @@ def test_a_requeued_job_gets_as_far_as_srun_and_keeps_its_earlier_logs(folder):
         assert f"--dir /tmp/{logs.replace('-', '-me-', 1)} " in said
 
 
+def script_with_disks_in(folder):
+    script = (ROOT / "examples/job.sbatch").read_text()
+    return script.replace(" /tmp/ /var/tmp/ ", f" {folder}/tmp/ {folder}/disk/ ")
+
+
 @pytest.mark.parametrize("variables", [{}, {"STORE": "mine"}])
 def test_a_requeued_job_removes_only_its_own_earlier_stores(folder, variables):
-    script = (ROOT / "examples/job.sbatch").read_text().replace("/tmp/", f"{folder}/tmp/")
+    script = script_with_disks_in(folder)
     (folder / "srun").write_text('#!/bin/sh\nwhile [ "${1#--}" != "$1" ]; do shift; done\n'
                                  'case $1 in *.log) ls tmp;; *) exec "$@";; esac\n')
     (folder / "srun").chmod(0o755)
@@ -138,6 +155,7 @@ echo "$1 $2 $3" >> steps
 while [[ $1 == --* ]]; do shift; done
 [[ $1 == *.log ]] || exec "$@" >> said
 echo "$SAYS" > "$1"
+echo "$@" > launched
 while [[ $1 != --dir ]]; do shift; done
 mkdir -p "$2" && touch "$2/work$SLURM_RESTART_COUNT"
 [[ $ENDS != killed ]] || kill $PPID
@@ -151,7 +169,7 @@ def allocation(folder: pathlib.Path, count: object, nodes: str, **variables: str
     for name, text in commands.items():
         (folder / name).write_text(text)
         (folder / name).chmod(0o755)
-    script = (ROOT / "examples/job.sbatch").read_text().replace("/tmp/", f"{folder}/tmp/")
+    script = script_with_disks_in(folder)
     job = {"PATH": f"{folder}:{os.environ['PATH']}", "HOME": folder, "USER": "me", "ENDS": "killed",
            "SLURM_JOB_ID": "7", "SLURM_RESTART_COUNT": str(count), "SLURM_JOB_NODELIST": nodes,
            "SLURMD_NODENAME": "n2"}
@@ -212,3 +230,42 @@ def test_no_step_is_left_to_the_sites_wait_time(folder):
         allocation(folder, count, nodes)
     assert set((folder / "steps").read_text().splitlines()) == {
         "--no-kill --kill-on-bad-exit=0 --wait=0"}
+
+
+def options_of_launch(folder):
+    return (folder / "launched").read_text().partition("--run batch")[2].partition("--secret")[0].split()
+
+
+@pytest.mark.parametrize("state, holder, slurm_says, abandons", [
+    ("open", "7 0 c", "RUNNING", True), ("open", "7 1 c", "CANCELLED", False),
+    ("open", "6 0 c", "TIMEOUT", True), ("open", "6 0 c", "error: Invalid job id specified", True),
+    ("open", "6 0 c", "RUNNING", False), ("open", "6 0 c", "COMPLETING", False),
+    ("open", "6 0 c", "error: Unable to contact slurm controller", False),
+    ("open", "6 0 elsewhere", "TIMEOUT", False), ("open", "", "TIMEOUT", False),
+    ("closed", "7 0 c", "TIMEOUT", False)])
+def test_a_store_is_abandoned_only_once_its_allocation_has_ended(folder, state, holder, slurm_says,
+                                                                 abandons):
+    (folder / "checkpoints-7").mkdir()
+    (folder / "checkpoints-7/head-9").write_text("state open\nallocation 7 0 c\n")
+    (folder / "checkpoints-7/head-10").write_text(f"state {state}\nallocation {holder}\n")
+    allocation(folder, 1, "n1", REASON=slurm_says, SLURM_CLUSTER_NAME="c")
+    assert options_of_launch(folder) == ["--new"] + ["--abandon-store", "10"] * abandons
+
+
+def test_only_a_folder_that_no_node_has_is_new(folder):
+    for count, options in enumerate([["--new"], []]):
+        allocation(folder, count, "n[1-2]")
+        assert options_of_launch(folder) == options
+    shutil.rmtree(folder / "tmp")  # As some sites do between allocations.
+    allocation(folder, 2, "n[1-2]")
+    assert options_of_launch(folder) == ["--new"]
+
+
+@pytest.mark.parametrize("in_memory", ["*/tmp/", "*"])
+def test_the_store_does_not_lie_in_memory(folder, in_memory):
+    (folder / "stat").write_text(
+        f"#!/bin/sh\ncase $4 in none | */disk/) [ '{in_memory}' = '*' ] || exit;; esac\necho tmpfs")
+    (folder / "stat").chmod(0o755)
+    allocation(folder, "", "n1")
+    assert (folder / "disk/epocharray-me-7").exists() == (in_memory != "*")
+    assert (folder / "launched").exists() == (in_memory != "*") and not (folder / "tmp").exists()

@@ -30,8 +30,8 @@ ea_numeric_library(formats
           formats/partial_file.cc formats/permissions.cc
           formats/snapshot.cc formats/snapshot_copies.cc formats/snapshot_ids.cc
           formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
-          formats/swift_units.cc
-  DEPENDS ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY} ${YAML_LIBRARY})
+          formats/snapshot_shared_ids.cc formats/swift_units.cc
+  DEPENDS ea_shuffle ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY} ${YAML_LIBRARY})
 
 # What a user includes, and what those headers need.
 ea_install_headers(

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "dataflow/formats/snapshot.h"
+#include "dataflow/formats/snapshot_shared_ids.h"
 #include "dataflow/tables/combine.h"
 #include "dataflow/tables/numbers.h"
 
@@ -11,38 +12,17 @@ namespace epocharray::dataflow::hdf5 {
 namespace {
 
 constexpr char kIds[] = "ParticleIDs";
-/// GIZMO gives the parts of a split particle one id, and tells them apart by this dataset.
+/// GIZMO gives the parts of a split particle one id. Only the first has a 0 in this dataset.
 constexpr char kChildIds[] = "ParticleChildIDsNumber";
 constexpr std::uint64_t kRowsPerSlice = 8 << 20, kRowsPerRead = 1 << 17;
 /// The findings of all items must fit in one sync's results.
-constexpr std::uint64_t kMaxItems = 2048, kSampledIds = 64;
-/// Gas, stars and black holes may inherit their ids, so only dark matter is judged by a sample.
-constexpr std::size_t kLastDarkKind = 3;
+constexpr std::uint64_t kMaxItems = 2048;
 
 /// The sum of scramble(id + step) - scramble(id) over the ids from `first` to `last`, in steps of
 /// `step`. All but two of its terms cancel.
 std::uint64_t digest_of_range(std::uint64_t first, std::uint64_t last, std::uint64_t step) {
   return scramble(last + step) - scramble(first);
 }
-
-/// The least hashes of some ids. An id that is in one sample is likely to be in that of any other
-/// slice which has it. Different ids have different hashes.
-struct Sample {
-  std::array<std::uint64_t, kSampledIds> hashes{};  ///< In ascending order.
-  std::uint64_t count = 0;
-
-  /// Returns false if it has that hash already.
-  bool add(std::uint64_t hash) {
-    if (count == kSampledIds && hash > hashes.back()) return true;
-    auto* const at = std::lower_bound(hashes.begin(), hashes.begin() + count, hash);
-    if (at != hashes.begin() + count && *at == hash) return false;
-    count = std::min(count + 1, kSampledIds);
-    std::shift_right(at, hashes.begin() + count, 1);
-    *at = hash;
-    return true;
-  }
-  std::span<const std::uint64_t> all() const { return std::span(hashes).first(count); }
-};
 
 /// A summary of some ids, which does not depend on their order.
 struct Ids {
@@ -72,26 +52,24 @@ struct Ids {
   }
   /// Whether there are more ids than numbers on that way.
   bool are_crowded() const { return count > 0 && count - 1 > steps(); }
-  /// Whether there are just as many, but not each of those numbers once.
-  bool miss_a_number() const {
-    return count > 0 && count - 1 == steps() &&
-           digests[step() - 1] != digest_of_range(least, greatest, step());
+  /// Whether there are just as many.
+  bool should_be_consecutive() const { return count > 0 && count - 1 == steps(); }
+  bool are_consecutive() const {
+    return should_be_consecutive() &&
+           digests[step() - 1] == digest_of_range(least, greatest, step());
   }
+  bool miss_a_number() const { return should_be_consecutive() && !are_consecutive(); }
   bool must_wrap_around() const { return count > 0 && count - 1 > most_in_type / step(); }
 };
 
 /// What was found in some slices of one kind. A slice is one of the equal parts of a file's rows.
 struct Finding {
   Ids ids;
-  Sample sample;
-  bool repeats_in_slice = false;  ///< Then the ids are not meant to differ, as zeros are not.
-  bool repeats_in_sample = false;
+  bool has_crowded_slice = false;  ///< Then the ids are not meant to differ, as zeros are not.
 
   void add(const Finding& more) {
     ids.add(more.ids);
-    repeats_in_slice |= more.repeats_in_slice;
-    repeats_in_sample |= more.repeats_in_sample;
-    for (const std::uint64_t hash : more.sample.all()) repeats_in_sample |= !sample.add(hash);
+    has_crowded_slice |= more.has_crowded_slice;
   }
 };
 
@@ -103,38 +81,96 @@ struct Item {
 
 std::string group_in(const std::string& part) { return part.substr(0, part.find('/')); }
 
-Finding read_slice(const Pieces& pieces, const Item& item, std::uint64_t slice) try {
-  const auto group =
-      pieces.open(group_in(pieces.parts[item.part]), pieces.paths[slice / item.slices_per_file]);
-  if (!group || find_column(group->columns, kChildIds)) return {};
-  const auto table = select_columns(group, {kIds});
-  const Column& column = table->columns[0];
-  if (!column.shape.empty() || column.null || (column.type[1] != 'i' && column.type[1] != 'u'))
-    return {};
+/// Null unless the column has one integer in each row, and marks none as missing.
+auto loader_of(const Column& column) {
   const auto load = for_number_type(column.type, []<class Type>(Type) {
     // NOLINTNEXTLINE(bugprone-signed-char-misuse): an int8 is a number here.
     return +[](const std::byte* at) { return static_cast<std::int64_t>(Type::load(at)); };
   });
-  if (load == nullptr) return {};
-  const std::uint64_t bytes = row_bytes(table->columns);
-  const std::uint64_t rows = table->rows / item.slices_per_file + 1;
-  const std::uint64_t begin = slice % item.slices_per_file * rows;
-  const std::uint64_t end = std::min(table->rows, begin + rows);
-  Finding found{{.most_in_type = UINT64_MAX >> (64 - 8 * column.bytes())}};
-  std::vector<std::byte> values;
-  for (std::uint64_t row = begin; row < end; row += kRowsPerRead) {
-    values.resize(std::min(kRowsPerRead, end - row) * bytes);
-    table->read_all(row, values);
-    for (std::uint64_t at = 0; at < values.size(); at += bytes) {
-      const std::int64_t id = load(&values[at]);
-      found.ids.add(id);
-      found.repeats_in_slice |= !found.sample.add(scramble(id));
+  const bool is_integer = column.type[1] == 'i' || column.type[1] == 'u';
+  return is_integer && column.shape.empty() && !column.null ? load : nullptr;
+}
+
+/// Reads the ids of one slice, some at a time. It has none if the file has none that can be read.
+/// The job says why, if it needs them.
+class SliceReader {
+ public:
+  SliceReader(const Pieces& pieces, const Item& item, std::uint64_t slice) {
+    try {
+      const auto group = pieces.open(group_in(pieces.parts[item.part]),
+                                     pieces.paths[slice / item.slices_per_file]);
+      if (!group) return;
+      table_ = find_column(group->columns, kChildIds) ? select_columns(group, {kIds, kChildIds})
+                                                      : select_columns(group, {kIds});
+    } catch (const UsageError&) {
+      return;
     }
+    if (!std::ranges::all_of(table_->columns, loader_of)) return;
+    const std::uint64_t rows = table_->rows / item.slices_per_file + 1;
+    const std::uint64_t begin = std::min(table_->rows, slice % item.slices_per_file * rows);
+    left_ = {begin, std::min(table_->rows, begin + rows)};
   }
-  found.repeats_in_slice |= found.ids.are_crowded();
+
+  bool has_more() const { return !left_.empty(); }
+  /// Call these two only while it has more.
+  std::uint64_t most_in_type() const { return UINT64_MAX >> (64 - 8 * table_->columns[0].bytes()); }
+  std::vector<std::int64_t> read_some() try {
+    const Columns& columns = table_->columns;
+    const auto load_id = loader_of(columns[0]), load_child = loader_of(columns.back());
+    const std::uint64_t bytes = row_bytes(columns), id_bytes = columns[0].bytes();
+    std::vector<std::byte> rows(std::min(kRowsPerRead, left_.size()) * bytes);
+    table_->read_all(std::exchange(left_.begin, left_.begin + rows.size() / bytes), rows);
+    std::vector<std::int64_t> ids;
+    for (std::uint64_t at = 0; at < rows.size(); at += bytes) {
+      if (bytes == id_bytes || load_child(&rows[at + id_bytes]) == 0)
+        ids.push_back(load_id(&rows[at]));
+    }
+    return ids;
+  } catch (const UsageError&) {
+    left_ = {};
+    return {};
+  }
+
+ private:
+  std::shared_ptr<const TableReader> table_;
+  Range left_;
+};
+
+Finding summarize(const Pieces& pieces, const Item& item) {
+  Finding found;
+  for (std::uint64_t slice = item.slices.begin; slice < item.slices.end; ++slice) {
+    Ids ids;
+    for (SliceReader reader(pieces, item, slice); reader.has_more();) {
+      ids.most_in_type = reader.most_in_type();
+      for (const std::int64_t id : reader.read_some()) ids.add(id);
+    }
+    found.add({ids, ids.are_crowded()});
+  }
   return found;
-} catch (const UsageError&) {
-  return {};  // The file has no ids, or the job will say why they can't be read if it needs them.
+}
+
+/// All ids of one part, for an exact comparison.
+IdSource source_of(const Pieces& pieces, std::size_t part, const std::vector<Item>& items,
+                   const std::vector<Finding>& findings) {
+  IdSource source;
+  std::vector<Item> own;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (items[index].part != part) continue;
+    own.push_back(items[index]);
+    source.counts.push_back(findings[index].ids.count);
+  }
+  source.read = [&pieces, own](std::uint64_t index, const IdSource::Sink& sink) {
+    const Item& item = own[index];
+    for (std::uint64_t slice = item.slices.begin; slice < item.slices.end; ++slice) {
+      for (SliceReader reader(pieces, item, slice); reader.has_more();) {
+        std::vector<IdInPiece> some;
+        for (const std::int64_t id : reader.read_some())
+          some.push_back({id, slice / item.slices_per_file});
+        sink(some);
+      }
+    }
+  };
+  return source;
 }
 
 std::vector<Item> items_of(const Pieces& pieces) {
@@ -162,34 +198,30 @@ std::vector<Item> items_of(const Pieces& pieces) {
 void check_ids_differ(Job* job, const Pieces& pieces, Windows& windows) {
   const std::vector<Item> items = items_of(pieces);
   if (items.empty() || !pieces.are_one_whole) return;
-  const std::vector<Finding> findings = find_all<Finding>(
-      job, "compare the ids of the input", windows, items.size(), [&](std::uint64_t index) {
-        Finding found;
-        for (std::uint64_t slice = items[index].slices.begin; slice < items[index].slices.end;
-             ++slice)
-          found.add(read_slice(pieces, items[index], slice));
-        return found;
-      });
+  const std::vector<Finding> findings =
+      find_all<Finding>(job, "compare the ids of the input", windows, items.size(),
+                        [&](std::uint64_t index) { return summarize(pieces, items[index]); });
   if (findings.size() != items.size()) throw UsageError(pieces.paths[0] + ": it has changed");
+  std::vector<Finding> kinds(pieces.parts.size());
+  for (std::size_t index = 0; index < items.size(); ++index)
+    kinds[items[index].part].add(findings[index]);
   Ids all;
-  for (std::size_t part = 0; part < pieces.parts.size(); ++part) {
-    Finding kind;
-    std::set<std::uint64_t> sampled;
-    for (std::size_t index = 0; index < items.size(); ++index) {
-      if (items[index].part != part) continue;
-      kind.add(findings[index]);
-      for (const std::uint64_t hash : findings[index].sample.all())
-        kind.repeats_in_sample |= !sampled.insert(hash).second;
-    }
-    if (kind.repeats_in_slice || kind.ids.must_wrap_around()) continue;
-    const std::size_t type = type_of(pieces.parts[part]);
-    if (kind.ids.are_crowded() || kind.ids.miss_a_number() ||
-        (kind.repeats_in_sample && type != kGas && type <= kLastDarkKind))
-      refuse(pieces, group_in(pieces.parts[part]));
-    all.add(kind.ids);
+  std::vector<std::size_t> undecided;
+  for (std::size_t part = 0; part < kinds.size(); ++part) {
+    const Ids& ids = kinds[part].ids;
+    if (ids.count == 0 || kinds[part].has_crowded_slice || ids.must_wrap_around()) continue;
+    if (ids.miss_a_number()) refuse(pieces, group_in(pieces.parts[part]));
+    if (!ids.are_consecutive()) undecided.push_back(part);
+    all.add(ids);
   }
-  // Each kind may count from 1, so crowding proves nothing here.
+  // Each kind may count from 1, and a star may have its gas's id, so a repeat among kinds proves
+  // nothing else.
   if (all.miss_a_number()) refuse(pieces, "its particles");
+  if (all.are_consecutive()) return;
+  for (const std::size_t part : undecided) {
+    if (only_pieces_share_ids(job, source_of(pieces, part, items, findings), windows))
+      refuse(pieces, group_in(pieces.parts[part]));
+  }
 }
 
 }  // namespace epocharray::dataflow::hdf5

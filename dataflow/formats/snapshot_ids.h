@@ -1,15 +1,15 @@
 // Finds particles that occur twice in the files of one snapshot, as they do if a file is from
-// another run. It sorts nothing. So it finds every repeat only where the ids should be consecutive,
-// and otherwise compares samples.
+// another run. Where the ids should be consecutive, a sum of their hashes tells. Only others are
+// shuffled.
 #pragma once
 
 #include "dataflow/formats/snapshot_copies.h"
 
 namespace epocharray::dataflow::hdf5 {
 
-/// Throws UsageError if the ParticleIDs of a kind, or of all kinds together, must hold a number
-/// twice. Collective, with one phase; without a `job`, the caller does all the work. Like
-/// `check_rows_differ`, it must not be called under `lock()`.
+/// Throws UsageError if ParticleIDs that should be consecutive are not, or if two files share one
+/// of a kind whose ids differ within each file. Collective; without a `job`, the caller does all
+/// the work. Like `check_rows_differ`, it must not be called under `lock()`.
 void check_ids_differ(Job* job, const Pieces& pieces, Windows& windows);
 
 }  // namespace epocharray::dataflow::hdf5

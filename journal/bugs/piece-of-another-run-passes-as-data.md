@@ -4,12 +4,12 @@
 
 **Cause.** Pieces were compared by their headers, and for being copies, but not by their ids.
 
-**Fix.** One more phase sums up the ids: their count, least and greatest, and a digest. More ids than numbers in their range prove a repeat. Just as many must be each number once, which the digest checks: it adds `hash(id + 1) - hash(id)`, so the right sum is two hashes, and needs no second pass. Ids that are all even or all odd are judged in steps of 2. A shuffle of all ids would find any repeat, but would cost a sort at every load.
+**Fix.** One more phase sums up the ids: their count, least and greatest, and a digest. As many ids as numbers in their range must be each number once, which the digest checks: it adds `hash(id + 1) - hash(id)`, so the right sum is two hashes, and needs no second pass. Ids that are all even or all odd are judged in steps of 2.
 
-For dark matter whose ids have gaps, each slice of a file also keeps the 64 ids with the least hashes, and one that two slices share is refused. By arithmetic, that misses a piece of which a tenth is repeated about once in 500 times, and one with a hundredth half of the time.
+Only a kind whose ids are not consecutive, alone or with the other kinds, has them shuffled with their files' numbers, and sorted. That finds any id that two files share. A first version compared samples of 64 ids of the dark matter. It missed a piece of which a hundredth was repeated half of the time, and refused sound gas with dense ids of which a few repeat.
 
-Nothing is concluded from ids that are seen to repeat within one file, as zeros do, that must wrap around in their type, or that GIZMO shares among the parts of a split particle.
+Nothing is concluded from ids that repeat within one file, as zeros do, or that must wrap around in their type. The parts that have split off one of GIZMO's particles are left out.
 
-**Test.** `test_a_piece_that_repeats_ids_is_refused` and the two after it in tests/cluster/test_pieces.py.
+**Test.** `test_a_piece_that_repeats_ids_is_refused` and the tests after it in tests/cluster/test_pieces.py.
 
-**Cost.** A snapshot of several files has its ids read once more. A tiled box needs new ids, or another name for them. A run that 0.3 began goes on without that phase.
+**Cost.** A snapshot of several files has its ids read once more. With gaps they are read twice and stored briefly, in 16 bytes each: an import of 16 million particles on four threads took 2.7 s in place of 1.5 s (one run each, on a busy machine). A tiled box needs new ids, or another name for them. A run that 0.3 began goes on without these phases.

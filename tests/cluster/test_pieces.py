@@ -107,6 +107,53 @@ def test_the_ids_of_a_sound_snapshot_pass(start, folder, pieces, dtype):
     start("import", "snap.0.h5", "all", *STORE).succeeds()
 
 
+def write_gapped(folder, kind, ids, **more):
+    """Each piece has one array of `ids`, and one of each further dataset."""
+    for number, some in enumerate(ids):
+        with h5py.File(folder / f"snap.{number}.h5", "w") as file:
+            group = file.create_group(f"PartType{kind}")
+            group["Coordinates"] = np.random.default_rng(number).random((len(some), 3), "f4")
+            group["ParticleIDs"] = some
+            group.update({name: values[number] for name, values in more.items()})
+            file.create_group("Header").attrs.update(
+                NumPart_ThisFile=[0] * kind + [len(some)],
+                NumPart_Total=[0] * kind + [sum(map(len, ids))],
+                NumFilesPerSnapshot=len(ids),
+            )
+
+
+def gapped_ids(pieces, count):
+    return np.random.default_rng(1).choice(1 << 40, (pieces, count), replace=False)
+
+
+@pytest.mark.parametrize("kind, pieces, count", [(0, 2, 5000), (1, 3, 200_000), (4, 70, 100)])
+def test_one_shared_id_is_found_among_ids_with_gaps(start, folder, kind, pieces, count):
+    write_gapped(folder, kind, ids := gapped_ids(pieces, count))
+    start("import", "snap.0.h5", "sound", *STORE).succeeds()
+    ids[-1, 17] = ids[0, 42]
+    write_gapped(folder, kind, ids)
+    assert "occur twice" in refusal(start("import", "snap.0.h5", "mixed", *STORE))
+    assert "_ids" not in start("ls", "--dir", "store").succeeds().stdout
+
+
+@pytest.mark.parametrize("are_dense", [False, True])
+def test_ids_that_repeat_within_a_piece_prove_nothing(start, folder, are_dense):
+    """Split particles may keep their id, and their parts may drift into several files."""
+    ids = np.arange(10_000).reshape(2, -1, order="F") if are_dense else gapped_ids(2, 5000)
+    write_gapped(folder, 0, np.hstack([ids, [ids[0, 5:7], ids[0, 7:9]]]))
+    start("import", "snap.0.h5", "all", *STORE).succeeds()
+
+
+def test_gizmos_ids_are_compared_but_for_the_parts_that_have_split_off(start, folder):
+    ids = gapped_ids(2, 100)
+    ids[1, 3], children = ids[0, 0], np.zeros_like(ids)
+    write_gapped(folder, 1, ids, ParticleChildIDsNumber=children)
+    assert "occur twice" in refusal(start("import", "snap.0.h5", "mixed", *STORE))
+    children[1, 3] = 1
+    write_gapped(folder, 1, ids, ParticleChildIDsNumber=children)
+    start("import", "snap.0.h5", "sound", *STORE).succeeds()
+
+
 def test_whole_snapshots_may_share_their_ids(start, folder):
     for name in "galaxy_0.h5", "galaxy_1.h5":
         write_piece(folder / name, 1)

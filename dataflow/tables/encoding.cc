@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/locale/utf.hpp>
 #include <filesystem>
+#include <numeric>
 
 #include "epocharray/errors.hpp"
 
@@ -43,6 +44,15 @@ constexpr Signature kWideTexts[] = {
 };
 
 constexpr std::uint64_t kSignatureBytes = 512;
+constexpr std::ptrdiff_t kStretchBytes = 256;
+
+/// Whether all bytes are from 1 to 127. With a fixed length and no early exit, it is vectorized.
+bool is_plain_ascii(std::span<const char, kStretchBytes> text) {
+  const auto add = [](std::uint8_t bits, std::uint8_t byte) -> std::uint8_t {
+    return bits | byte | (byte - 1);
+  };
+  return std::accumulate(text.begin(), text.end(), std::uint8_t{0}, add) < 0x80;
+}
 
 /// A command of the shell that writes the filtered file under a new name.
 std::string command_for(const InputFile& file, const char* filter) {
@@ -69,10 +79,15 @@ void check_is_not_packed(const InputFile& file) { check_is_none_of(kPackings, fi
 std::size_t utf8_length(std::string_view text) {
   namespace utf = boost::locale::utf;
   for (auto at = text.begin(); at != text.end();) {
-    const auto start = at;
-    const utf::code_point character = utf::utf_traits<char>::decode(at, text.end());
-    if (character == 0 || character == utf::illegal || character == utf::incomplete)
-      return start - text.begin();
+    const auto end = at + std::min(kStretchBytes, text.end() - at);
+    if (end - at == kStretchBytes && is_plain_ascii(std::span<const char, kStretchBytes>(at, end)))
+      at = end;
+    while (at < end) {
+      const auto start = at;
+      const utf::code_point character = utf::utf_traits<char>::decode(at, text.end());
+      if (character == 0 || character == utf::illegal || character == utf::incomplete)
+        return start - text.begin();
+    }
   }
   return text.size();
 }

@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "dataflow/formats/csv_separator.h"
 #include "dataflow/tables/annotations.h"
@@ -22,6 +25,8 @@ using Line = Top::Line;
 constexpr std::uint64_t kHeadBytes = 1 << 20;
 constexpr std::uint32_t kMaxListLength = 1 << 12;
 constexpr std::size_t kFewRows = 10;
+/// Above this, every float64 is whole.
+constexpr double kMostWholeNumber = 0x1p52;
 
 /// Whether these are the numbers 0, 1, 2, ... that pandas writes above a plain array, perhaps after
 /// the empty name of its index.
@@ -33,27 +38,61 @@ bool are_column_numbers(std::span<const Field> fields) {
   return !fields.empty();
 }
 
+/// NaN for a field that is no number.
+double value_of(const Field& field) {
+  double value = 0;
+  return absl::SimpleAtod(absl::StrReplaceAll(field.text, {{",", "."}}), &value) ? value : NAN;
+}
+
+/// The first column, if it has another whole number in each row, as an index has. Otherwise
+/// nothing.
+std::vector<double> leading_numbers(std::span<const Line> rows) {
+  std::vector<double> numbers;
+  for (const Line& row : rows) {
+    const double number =
+        row.fields.size() == rows[0].fields.size() ? value_of(row.fields[0]) : NAN;
+    if (!(number >= 0 && number < kMostWholeNumber) || number != std::floor(number) ||
+        std::ranges::count(numbers, number) > 0)
+      return {};
+    numbers.push_back(number);
+  }
+  return numbers;
+}
+
 /// Whether the first of two or three columns may only number the rows, as R and pandas do by
-/// default. It alone is quoted, or it counts up from 0 or 1, or it has another whole number in each
-/// of many rows, beside fractions.
+/// default. It alone is quoted; or it has another whole number in each row, and those count up from
+/// 0 or 1, or ascend over many rows, or stand beside fractions.
 bool may_begin_with_row_numbers(std::span<const Line> rows) {
   const std::vector<Field>& first = rows[0].fields;
   if (first.size() < 2 || first.size() > 3 || !first[0].is_number) return false;
   if (first[0].is_quoted && !first[1].is_quoted) return true;
-  const auto is_fraction = [](const Field& field) {
+  const std::vector<double> numbers = leading_numbers(rows);
+  const auto differs_only_in_x = [&](const Line& row) {
+    return std::ranges::equal(std::span(row.fields).subspan(1), std::span(first).subspan(1), {},
+                              &Field::text, &Field::text);
+  };
+  // Without their first column, the points of a line or of a lattice's edge would all coincide.
+  if (numbers.empty() || (rows.size() > 1 && std::ranges::all_of(rows, differs_only_in_x)))
+    return false;
+  const bool are_many = rows.size() > kFewRows;
+  const bool counts_up = rows.size() > 2 && numbers[0] <= 1 &&
+                         numbers.back() - numbers[0] < static_cast<double>(rows.size());
+  if (std::ranges::is_sorted(numbers) && (counts_up || are_many)) return true;
+
+  const auto has_point = [](const Field& field) {
     return field.is_number && field.text.find_first_of(".,eE") != std::string::npos;
   };
-  std::set<std::string_view> numbers;
-  bool has_fractions = false, counts_up = rows.size() > 2;
-  for (int count = first[0].text == "0" ? 0 : 1; const Line& row : rows) {
-    if (row.fields.empty()) return false;
-    const std::string& number = row.fields[0].text;
-    if (!std::ranges::all_of(number, absl::ascii_isdigit) || !numbers.insert(number).second)
-      return false;
-    counts_up &= number == std::to_string(count++);
-    has_fractions |= std::ranges::any_of(row.fields, is_fraction);
-  }
-  return counts_up || (has_fractions && rows.size() > kFewRows);
+  const bool has_bare_numbers =
+      std::ranges::none_of(rows, [&](const Line& row) { return has_point(row.fields[0]); });
+  const auto fractions_in = [&](std::size_t column) -> std::size_t {
+    return std::ranges::count_if(rows, [&](const Line& row) {
+      const Field& field = row.fields[column];
+      return has_point(field) && (has_bare_numbers || std::fmod(value_of(field), 1) != 0);
+    });
+  };
+  // A few points that were typed by hand may well have a whole x, and a fraction here and there.
+  const auto [fewest, most] = std::minmax({fractions_in(1), fractions_in(first.size() - 1)});
+  return are_many ? most > 0 : 2 * fewest > rows.size() || (most == rows.size() && most > 2);
 }
 
 /// How many lines that are not ours have letters, and so may say what the columns are.

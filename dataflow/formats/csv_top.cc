@@ -29,6 +29,13 @@ bool begins_as_a_number(std::string_view text) {
   return digit != text.npos && std::ranges::none_of(without_sign(text).substr(0, digit), is_letter);
 }
 
+/// Such as "2MASS_J", "1st" or "3d_x", but not "1D3" or "3.6um".
+bool is_numbered_word(std::string_view text) {
+  const std::string_view word =
+      text.substr(std::min(text.find_first_not_of("0123456789"), text.size()));
+  return word.size() > 1 && is_letter(word[0]) && (is_letter(word[1]) || word[1] == '_');
+}
+
 /// Whether a line below the first has such a field in that column.
 bool has_below(const Top& top, std::size_t column, auto is_such) {
   return std::ranges::any_of(std::span(top.lines).subspan(1), [&](const Line& line) {
@@ -140,7 +147,8 @@ bool Top::may_start_with_values() const {
   int values = 0, names = 0;
   for (std::size_t i = 0; i < first.size(); ++i) {
     const std::string& text = first[i].text;
-    if (!first[i].is_quoted && begins_as_a_number(text)) {
+    const bool is_word = is_numbered_word(text) && !has_below(*this, i, &Field::is_text);
+    if (!first[i].is_quoted && begins_as_a_number(text) && !is_word) {
       ++values;
     } else if (first[i].is_quoted || std::ranges::any_of(text, is_letter)) {
       // Beside a number, text above text may as well be a row's.

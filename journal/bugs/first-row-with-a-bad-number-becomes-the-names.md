@@ -6,7 +6,7 @@
 
 **Cause.** Text above a column of numbers was proof of names.
 
-**Fix.** A first line with more fields that begin as numbers than names is refused, and so is one with only a first field. U+2212 is read as a minus. An output quotes such names.
+**Fix.** A first line with more fields that begin as numbers than names is refused, and so is one with only a first field. A word such as `2MASS_J` above numbers counts as a name. U+2212 is read as a minus. An output quotes such names.
 
 **Test.** `test_a_doubtful_file_is_refused_with_the_cause` and `test_names_that_are_mostly_numbers_are_read_in_quotes` in tests/python/test_text_tables.py.
 

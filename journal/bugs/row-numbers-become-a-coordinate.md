@@ -4,8 +4,10 @@
 
 **Cause.** Any two or three unnamed columns were a position.
 
-**Fix.** Such a table gets the mark `has_unread_names`, which an import keeps, if its first column alone is quoted, counts up from 0 or 1 over three rows or more, or has distinct whole numbers beside fractions in more than ten. A search then asks for `--position`.
+**Fix.** Such a table gets the mark `has_unread_names`, which an import keeps, if its first column alone is quoted. So does one whose first column has distinct whole numbers, however they are written, if those count up from 0 or 1 over three rows or more, ascend over more than ten, or stand beside fractions. In up to ten rows, fractions must be the rule: a table that was typed by hand has one here and there. A search then asks for `--position`.
 
-**Test.** `test_the_numbers_of_rows_are_no_coordinate` in tests/python/test_text_tables.py.
+Rows that differ only in their first column are points on a line, such as a lattice's edge. Read with an index, they would all be one point.
+
+**Test.** `test_the_numbers_of_rows_are_no_coordinate` and `test_plain_points_need_no_names` in tests/python/test_text_tables.py.
 
 **Cost.** Unnamed points whose x is another whole number in each row need `--position col1,col2,col3`.

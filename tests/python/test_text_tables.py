@@ -342,6 +342,11 @@ def test_two_comments_that_may_be_the_names_give_none(read, tmp_path, other):
         ("{} {} {}", [1, 2, 3]),
         ("{},{:.0f},{:.0f}", [0, 1, 2, 3]),
         ("{}\t{}\t{}", range(900, 100, -30)),
+        ("{:.18e} {:.18e} {:.18e}", range(50)),
+        ("{:.1f},{:.0f},{:.0f}", [1, 2, 3]),
+        ("{:.1f},{},{}", [8, 3, 5]),
+        ("{},{},{}", [2, 7]),
+        ("{},{:.0f},{:.0f}", range(5, 90, 7)),
     ],
 )
 def test_the_numbers_of_rows_are_no_coordinate(job, tmp_path, form, numbers):
@@ -355,6 +360,30 @@ def test_the_numbers_of_rows_are_no_coordinate(job, tmp_path, form, numbers):
         with pytest.raises(ea.UsageError, match="may number the rows.*position='col2,col3'"):
             ea.knn(given, k=1)
     assert_array_equal(ea.knn(path, k=1, position="col2,col3"), ea.knn(plane, k=1))
+
+
+@pytest.mark.parametrize(
+    "points",
+    [
+        [[0, 0, 0], [1, 0, 0], [2, 0, 0]],
+        [[0, 0, 0], [1, 0.5, 0], [3, 0, 0.5], [7, 1, 1]],
+        [[3, 4, 5], [9, 1, 2], [6, 6, 0]],
+        [[-1, 0.5, 0.5], [2, 0.25, 0.5]],
+        np.indices((2, 2, 120)).reshape(3, -1)[::-1].T,
+        np.sort(np.random.default_rng(1).random((30, 3)), axis=0) * 1e21,
+    ],
+    ids=["line", "typed", "whole", "negative", "lattice", "huge"],
+)
+@pytest.mark.parametrize("form", ["%g", "%.18e"])
+def test_plain_points_need_no_names(tmp_path, points, form):
+    np.savetxt(path := tmp_path / "a.txt", points, form)
+    assert_array_equal(ea.knn(path, k=1), ea.knn(np.loadtxt(path), k=1))
+
+
+@pytest.mark.parametrize("names", ["id,2MASS_J,2MASS_H", "3d_x,3d_y,3d_z", "1st,2nd,3rd"])
+def test_names_may_begin_with_a_digit(read, names):
+    rows = read("a.csv", names + "\n" + lines())
+    assert (rows.dtype.names, rows.tolist()) == (tuple(names.split(",")), ROWS)
 
 
 def test_a_search_that_skips_bad_rows_has_a_row_for_each_empty_one_at_the_end(job, tmp_path):

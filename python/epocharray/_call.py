@@ -181,8 +181,10 @@ class Call(contextlib.ExitStack):
                     raise TypeError(f"for points in a file or a store, `{name}` names their columns")
                 is_unnamed = (name == "weight" and "reference" in options
                               and "reference_weight" not in options)
-                value = rows[VALUES[name]].add_values(name, value,
-                                                      UNNAMED_WEIGHTS if is_unnamed else name)
+                table, column = rows[VALUES[name]], UNNAMED_WEIGHTS if is_unnamed else name
+                if name == "velocity" and self.command != "nbody" and _are_foreign(value, table):
+                    column = "own_velocity"  # `fof` would convert a column named `velocity`.
+                value = table.add_values(name, value, column)
             if name not in (*WORDS, *LENGTHS, *DIMENSIONS, "units", "reference_units"):
                 _units.check_is_plain(value, f"`{name}`")
             options[name] = _plain(name, _units.with_duration_as_quantity(value))
@@ -335,6 +337,15 @@ def _holds_values(option: Any) -> bool:
     is_text = parts.dtype.kind not in "biuf" and all(
         isinstance(part, (str, bytes)) for part in parts.flat)
     return parts.ndim > 0 and not is_text
+
+
+def _are_foreign(velocities: Any, rows: _tables.Rows) -> bool:
+    """Whether the rows' header has GADGET's convention, but for other velocities than these."""
+    if not rows.annotations.get("cosmology", {}).get("velocity_exponent"):
+        return False
+    names = "Velocities", "Velocity", "velocity"
+    return os.path.basename(str(getattr(velocities, "name", ""))) not in names[:2] and not any(
+        np.array_equal(rows.columns[name], velocities) for name in names if name in rows.columns)
 
 
 def _is_file(output: str) -> bool:

@@ -124,3 +124,17 @@ def test_haloes_of_bodies_in_memory_have_peculiar_velocities(folder):
     bodies = ea.nbody(folder / "in.hdf5", steps=0, **SMALL).bodies
     haloes = ea.fof(bodies, link=1, quiet=True).catalogue
     assert haloes["velocity"][0, 0].to_value("km/s") == pytest.approx(100)
+
+
+def test_of_velocities_that_are_given_as_values_only_the_stored_ones_are_converted(folder):
+    write_pair(folder / "in.hdf5", a=0.25)
+
+    def speed(points, velocity):
+        return ea.fof(points, 1, velocity=velocity, quiet=True).catalogue["velocity"][0, 0]
+
+    with h5py.File(folder / "in.hdf5") as file:
+        kind = file["PartType1"]
+        assert speed(kind["Coordinates"], kind["Velocities"]) == pytest.approx(100)
+        assert speed(kind, kind["Velocities"][:]) == pytest.approx(100)
+        for points in kind, kind["Coordinates"]:
+            assert speed(points, np.array([[7.0, 0, 0]] * 2)) == 7

@@ -69,32 +69,46 @@ struct Items {
 ///     const Share share = phase.share(Items{100});
 ///     while (const auto item = share.next()) work_on(*item);
 class Share {
+  /// A call of `next`, and what became of its Item.
+  struct Request {
+    std::string_view file;
+    int line = 0;
+    bool is_first = false;
+    std::atomic<bool> was_tested = false, was_unwound = false;
+  };
+
  public:
-  /// An item, or nothing. It tells its share if an exception destroys it.
+  /// An item, or nothing. Its lifetime tells the share whether the loop that took it has ended.
   class Item : public std::optional<std::uint64_t> {
    public:
     Item(const Item&) = default;
     Item& operator=(const Item&) = default;
     ~Item() {
-      if (has_value() && std::uncaught_exceptions() > exceptions_) *was_unwound_ = true;
+      if (has_value() && std::uncaught_exceptions() > exceptions_) request_->was_unwound = true;
+    }
+
+    explicit operator bool() const {
+      request_->was_tested = true;
+      return has_value();
     }
 
    private:
     friend class Share;
-    Item(std::optional<std::uint64_t> item, std::shared_ptr<std::atomic<bool>> was_unwound)
-        : optional(item), was_unwound_(std::move(was_unwound)) {}
+    Item(std::optional<std::uint64_t> item, std::shared_ptr<Request> request)
+        : optional(item), request_(std::move(request)) {}
 
-    std::shared_ptr<std::atomic<bool>> was_unwound_;
+    std::shared_ptr<Request> request_;
     int exceptions_ = std::uncaught_exceptions();
   };
 
   /// Says that the previous item is done, and returns the next, or nothing once there is no more
   /// to do. Keep asking until then: a phase that leaves items undone fails with UsageError.
   ///
-  /// This call throws UsageError on any thread but the body's, and after an exception has unwound
-  /// an Item. The phase then fails too. To go on after an exception, catch it inside the loop.
+  /// This call throws UsageError on any thread but the body's, after an exception has unwound an
+  /// Item, and in a second loop. The phase then fails too. To go on after an exception, catch it
+  /// inside the loop. A loop that asks from several lines must keep its Item in one variable.
   /// It also throws if the phase has begun another loop since this one: loops don't nest.
-  Item next() const;
+  Item next(const char* file = __builtin_FILE(), int line = __builtin_LINE()) const;
   /// Gives up the items that are waiting for this worker, as a search may once it has its answer.
   /// The other workers go on with theirs.
   void skip_remaining_items() const;
@@ -109,7 +123,8 @@ class Share {
   detail::AttemptId attempt_;
   std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
-  std::shared_ptr<std::atomic<bool>> was_unwound_ = std::make_shared<std::atomic<bool>>();
+  /// Copies of the share have this in common. Only the body's thread uses it.
+  std::shared_ptr<std::shared_ptr<Request>> latest_ = std::make_shared<std::shared_ptr<Request>>();
 };
 
 /// One attempt at a phase. Valid inside the phase's body only.

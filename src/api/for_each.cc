@@ -42,6 +42,9 @@ constexpr std::string_view kLeftEarly =
     "exceptions "
     "inside the loop. To stop early on purpose, call `skip_remaining_items` after the loop (in C "
     "and Fortran, ea_skip_remaining_items)";
+constexpr std::string_view kSecondLoop =
+    "a share feeds one loop, and a second has asked it for an item. Ask from one line, as in "
+    "`while (const auto item = share.next())`, and in place of batches use larger items";
 constexpr std::string_view kAskedByAnotherThread =
     "a share was asked for an item by another thread than the body's, so nobody could tell whether "
     "that item was done. To run items on several threads, use `for_each` (in C and Fortran, "
@@ -158,15 +161,25 @@ std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t
   return taken->item;
 }
 
-Share::Item Share::next() const {
+Share::Item Share::next(const char* file, int line) const {
   detail::Attempts& attempts = client_->runtime().attempts();
   attempts.check(attempt_);
-  if (!attempts.is_leader() || *was_unwound_) {
-    const std::string cause(attempts.is_leader() ? kLeftEarly : kAskedByAnotherThread);
-    attempts.note_half_done(attempt_, cause);
-    throw UsageError(cause);
+  const auto refuse = [&](std::string_view cause) {
+    attempts.note_half_done(attempt_, std::string(cause));
+    throw UsageError(std::string(cause));
+  };
+  if (!attempts.is_leader()) refuse(kAskedByAnotherThread);
+  std::shared_ptr<Request>& latest = *latest_;
+  if (latest) {
+    if (latest->was_unwound) refuse(kLeftEarly);
+    const bool is_still_held = latest.use_count() > 1;
+    // As by `for (std::optional<uint64_t> item = share.next(); item; item = share.next())`.
+    const bool began_a_plain_optional = latest->is_first && !latest->was_tested;
+    if ((latest->line != line || latest->file != file) && !is_still_held && !began_a_plain_optional)
+      refuse(kSecondLoop);
   }
-  return {detail::take_item(*client_, attempt_, loop_, ahead_), was_unwound_};
+  latest.reset(new Request{.file = file, .line = line, .is_first = !latest});
+  return {detail::take_item(*client_, attempt_, loop_, ahead_), latest};
 }
 
 void Share::skip_remaining_items() const {

@@ -176,6 +176,55 @@ TEST(Attempts, ASecondLoopOverAShareHidesNoException) {
   EXPECT_EQ(job.phase("count", catching_inside).integer("done"), 99);
 }
 
+TEST(Attempts, ASecondLoopOverAShareHidesNoBreak) {
+  Job job = Job::join();
+  using Loop = std::function<void(const Share&)>;
+  const std::vector<Loop> left_early{[](const Share& share) {
+                                       while (const auto item = share.next()) break;
+                                     },
+                                     [](const Share& share) {
+                                       for (auto item = share.next(); item; item = share.next())
+                                         break;
+                                     },
+                                     [](const Share& share) {
+                                       for (int taken = 0;
+                                            const std::optional<uint64_t> item = share.next();) {
+                                         if (++taken == 2) break;
+                                       }
+                                     }};
+  for (const Loop& first : left_early) {
+    const auto body = [&](Phase& phase) {
+      const Share share = phase.share(Items{100});
+      first(share);
+      count_items(share, phase, false);
+    };
+    EXPECT_THAT([&] { job.phase("count", body); }, throws<Error>("feeds one loop"));
+  }
+}
+
+TEST(Attempts, OneLoopMayAskAShareFromSeveralLines) {
+  Job job = Job::join();
+  const auto with_a_skip = [](Phase& phase) {
+    const Share share = phase.share(Items{100});
+    auto item = share.next();
+    while (item) {
+      if (*item % 2 == 0) {
+        item = share.next();
+        continue;
+      }
+      phase.sum("done", 1);
+      item = share.next();
+    }
+  };
+  EXPECT_EQ(job.phase("count", with_a_skip).integer("done"), 50);
+  const auto with_a_plain_optional = [](Phase& phase) {
+    const Share share = phase.share(Items{100});
+    std::optional<uint64_t> item = share.next();
+    for (; item; item = share.next()) phase.sum("done", 1);
+  };
+  EXPECT_EQ(job.phase("count", with_a_plain_optional).integer("done"), 100);
+}
+
 /// A thread has them from the aborted attempt, and ends them only after the retry's body.
 TEST(Attempts, ASyncWaitsForTheCheckoutsOfOldWork) {
   Job job = Job::join();

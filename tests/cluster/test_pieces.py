@@ -139,7 +139,8 @@ def test_one_shared_id_is_found_among_ids_with_gaps(start, folder, kind, pieces,
 @pytest.mark.parametrize("are_dense", [False, True])
 def test_ids_that_repeat_within_a_piece_prove_nothing(start, folder, are_dense):
     """Split particles may keep their id, and their parts may drift into several files."""
-    ids = np.arange(10_000).reshape(2, -1, order="F") if are_dense else gapped_ids(2, 5000)
+    ids = gapped_ids(2, 5000)
+    ids = ids.argsort(axis=None).reshape(2, -1) if are_dense else ids
     write_gapped(folder, 0, np.hstack([ids, [ids[0, 5:7], ids[0, 7:9]]]))
     start("import", "snap.0.h5", "all", *STORE).succeeds()
 

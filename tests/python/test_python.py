@@ -78,6 +78,14 @@ def test_the_retry_waits_for_the_views_of_late_tasks(run):
     run("late_tasks_that_hold_views").succeeds()
 
 
+def test_a_coroutine_may_lead_the_job_through_an_abort(run):
+    run("a_coroutine_that_runs_an_aborted_phase").succeeds()
+
+
+def test_so_may_coroutines_that_call_sync(run):
+    run("coroutines_that_sync_and_recover").succeeds()
+
+
 def test_a_write_that_names_no_attempt_fails_the_job_and_shows_the_remedy(run):
     job = run("task_that_names_no_attempt")
     assert job.wait(60) == 1 and "array 'x'" in job.cause and "phase.on(array)" in job.cause

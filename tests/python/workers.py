@@ -1,4 +1,5 @@
 """Programs that the tests run as the workers of a job: workers.py NAME."""
+import asyncio
 import contextlib
 import gc
 import multiprocessing
@@ -725,6 +726,50 @@ def late_tasks_that_hold_views(job):
     for task in (in_a_read, after_a_read, in_a_write):
         add_one_despite(task)
     job.phase("check", lambda _: assert_array_equal(x[:], 3))
+
+
+def a_coroutine_that_runs_an_aborted_phase(job):
+    """The task that the first attempt makes runs only after the retry has committed."""
+    x, barrier, old = job.array("x", job.size, "i8"), job.array("barrier", 1), []
+
+    async def spoil(mine):
+        mine[job.rank] = 7
+
+    def body(phase):
+        x[job.rank] += 1
+        if not old:
+            old.append(asyncio.ensure_future(spoil(phase.on(x))))
+            phase.accumulate(barrier)
+            raise ea.EpochAborted("a machine was lost")
+
+    async def main():
+        job.phase("add", body)
+        await asyncio.wait(old)
+        assert isinstance(old[0].exception(), ea.EpochAborted)
+        job.phase("add again", body)
+
+    asyncio.run(main())
+    job.phase("check", lambda _: assert_array_equal(x[:], 2))
+
+
+def coroutines_that_sync_and_recover(job):
+    x = job.array("x", job.size, "i8")
+
+    async def step(mine, sums, fails):
+        mine[job.rank] += 1
+        if not fails:
+            return job.sync()
+        sums.attrs["rank"] = job.rank  # Workers that disagree roll the epoch back.
+        with raises(ea.Error):
+            job.sync()
+        job.recover()
+        with raises(ea.EpochAborted):
+            mine[job.rank] += 1
+
+    job.recover()
+    for fails in False, True, False, True, False:
+        asyncio.run(step(job.on(x), job.reductions(), fails))
+    assert_array_equal(x[:], 3)
 
 
 def task_that_names_no_attempt(job):

@@ -20,6 +20,7 @@ So all that is left is to refuse a second loop.
 - **In Python** each `iter` gives a new iterator, and the first to ask owns the share. Loops that share a wrapper are told apart by the call
   and the line that they ask from. A program may call `iter` any number of times before, as some versions of Python do for a generator expression.
 - **In C++** `next` returns an optional that notes if an exception unwinds it. A range with one `begin` would have broken every right program.
+  A request from another line is a second loop, unless the last item is still held, as in a `for` statement.
 - **In C and Fortran** there are no exceptions to hide. A body that calls `ea_next` again has said that its item is done.
 
 Each refusal also fails the phase, since the code that hid the first exception may well hide this one.

@@ -55,19 +55,35 @@ Workers machines_with_errors(const wire::LedgerRecord& record,
   return workers;
 }
 
-/// A worker that is back as a new process after each suspicion, or that its own machine suspects.
-Workers failing_worker(const wire::LedgerRecord& record, const std::vector<wire::Member>& members) {
-  std::map<uint32_t, int> counts;
+/// Returns the workers of `machine`, unless fewer than two other machines would be left.
+Workers workers_to_spare(const std::string& machine, const wire::LedgerRecord& record,
+                         const std::vector<wire::Member>& members) {
+  Workers workers;
+  std::set<std::string_view> others;
+  for (const wire::Member& member : members) {
+    const std::string& own = machine_of(record, member.worker());
+    if (own == machine) workers.insert(member.worker());
+    if (own != machine) others.insert(own);
+  }
+  return others.size() < 2 ? Workers() : workers;
+}
+
+/// Counts a crash whenever a suspected worker is back as a new process, or its own machine suspects
+/// it. Returns a worker that has had several, or else all workers of a machine that has.
+Workers crashing_workers(const wire::LedgerRecord& record,
+                         const std::vector<wire::Member>& members) {
+  std::map<uint32_t, int> by_worker;
+  std::map<std::string, int> by_machine;
   for (const wire::Suspicion& suspicion : record.suspicions()) {
     const wire::Member* suspected = find(members, suspicion.suspected());
     if (suspected == nullptr) continue;
-    const bool by_neighbour =
-        find(members, suspicion.reporter()) != nullptr &&
-        machine_of(record, suspicion.reporter()) == machine_of(record, suspicion.suspected());
-    if ((by_neighbour || suspected->process() != suspicion.suspected_process()) &&
-        ++counts[suspected->worker()] == kSuspicionsForExclusion) {
-      return {suspected->worker()};
-    }
+    const std::string& machine = machine_of(record, suspected->worker());
+    const bool by_neighbour = find(members, suspicion.reporter()) != nullptr &&
+                              machine_of(record, suspicion.reporter()) == machine;
+    if (!by_neighbour && suspected->process() == suspicion.suspected_process()) continue;
+    if (++by_worker[suspected->worker()] == kSuspicionsForExclusion) return {suspected->worker()};
+    if (++by_machine[machine] != kSuspicionsForExclusion) continue;
+    if (Workers all = workers_to_spare(machine, record, members); !all.empty()) return all;
   }
   return {};
 }
@@ -208,7 +224,7 @@ void leave_out_unfit(const wire::LedgerRecord& record, std::vector<wire::Member>
 
 void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members) {
   Workers excluded = machines_with_errors(record, members);
-  if (excluded.empty()) excluded = failing_worker(record, members);
+  if (excluded.empty()) excluded = crashing_workers(record, members);
   const bool is_for_cut = excluded.empty();
   if (is_for_cut) excluded = cut_machine(record, members);
   if (excluded.empty() || excluded.size() == members.size()) return;

@@ -27,8 +27,9 @@ inline bool follows_blocked_generation(const wire::LedgerRecord& record) {
 void leave_out_unfit(const wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
 /// Looks at the failures since the last commit, and removes from `members` the first of these that
-/// it finds: the machines on which errors repeat, a worker in a crash loop, or one side of a
-/// one-way or partial cut. Records the exclusion, and lengthens the back-off of those workers.
+/// it finds: the machines on which errors repeat, a worker in a crash loop, a machine whose workers
+/// crash in turn, or one side of a one-way or partial cut. Records the exclusion, and lengthens the
+/// back-off of those workers.
 void exclude_failing_workers(wire::LedgerRecord& record, std::vector<wire::Member>& members);
 
 /// Whether this worker should say, when it registers, which machines it can't reach. Finding

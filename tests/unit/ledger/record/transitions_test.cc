@@ -185,6 +185,23 @@ TEST_F(Transitions, AWorkerInACrashLoopIsExcludedAlone) {
   EXPECT_EQ(backoffs_of(record_, "w4"), 0U);
 }
 
+TEST_F(Transitions, AMachineWhoseWorkersCrashInTurnIsExcludedIfTwoOthersAreLeft) {
+  for (const int machines : {3, 2}) {
+    registrations_ = registrations_of(machines, 2);
+    record_ = running_record(registrations_);
+    for (const int crashed : {3, 4, 3}) {
+      EXPECT_EQ(record_.members_size(), 2 * machines);
+      restart(crashed);
+      reassemble(record_, registrations_, 1, crashed);
+    }
+    EXPECT_EQ(record_.members_size(), 4);
+    for (const char* name : {"w3", "w4"}) {
+      EXPECT_EQ(is_member(name), machines == 2);
+      EXPECT_EQ(backoffs_of(record_, name), machines == 2 ? 0U : 1U);
+    }
+  }
+}
+
 TEST_F(Transitions, TimeoutGrowsWhileNothingIsCommitted) {
   const Settings settings;
   const auto abort_times = [&](int times) {

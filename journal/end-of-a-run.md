@@ -36,6 +36,8 @@ a part that no replay replaces. A rank alone selects no part of the data.
 
 **Who gathers.** If every launcher read all tallies, 400 hosts would read 160,000 keys in each round. So rank 0's launcher reads them, and writes one verdict. Nothing is decided by silence except failure.
 
+**How often.** At first only `--max-restarts` bounded the replays. The outside check gives that a large value, and a rank 0 that always died kept its job replaying five times a second. Ten is now the most.
+
 **Our own commands** have nothing to do after the barrier but to hand over a result, which each worker has. So one result is enough, and they wait for nobody. If no worker has given it, the end is replayed.
 `drop` gives its result before the barrier.
 

@@ -141,7 +141,8 @@ def test_a_host_whose_only_worker_is_always_killed_after_the_last_barrier_fails_
                               DRIFT_AND_THEN, env={"AFTERWARDS": afterwards})
                  for host, afterwards in enumerate([":", "kill -9 $$"])]
     for launcher in launchers:
-        assert launcher.wait(90) != 0 and "lost 1 of 2 workers after its last barrier" in launcher.cause
+        assert launcher.wait(90) != 0
+        assert "lost 1 of 2 workers after its last barrier" in launcher.cause
 
 
 @pytest.mark.parametrize("second_store_is_new", [True, False])
@@ -152,7 +153,8 @@ def test_the_next_job_keeps_to_its_own_store_while_the_last_one_ends(lone_host, 
     def run(host, store, afterwards=":", array="points"):
         return lone_host("--hosts", ",".join(hosts), "--host", host, "--dir", store, "--cache", "8MiB",
                          "--shared-disk", "--failure-timeout", 20, "--", "sh", "-c",
-                         f'{GENERATE} {array} && eval "$AFTERWARDS"', env={"AFTERWARDS": afterwards})
+                         f'{GENERATE} {array} && eval "$AFTERWARDS"',
+                         env={"AFTERWARDS": afterwards})
 
     def ledgers(store):
         return {

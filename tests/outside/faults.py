@@ -70,7 +70,7 @@ def kill_a_hosts_workers_once_they_have_left(cluster, *hosts):
 
 @aimed
 def kill_rank_0s_workers_once_they_have_left(cluster, *hosts):
-    """They die in every replay too. Nobody has given the answer then, so no launcher may succeed."""
+    """They die in every replay too, so nobody gives the answer, and no launcher may succeed."""
     marks = [cluster.folder / f"die-at-the-end-{cluster.hosts[0].address}", cluster.folder / "stop"]
     with cluster.failing("JobFailed", "last output may be missing"):
         for mark in marks:

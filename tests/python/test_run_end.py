@@ -3,8 +3,11 @@ import sys
 
 import pytest
 
+import test_exit_codes
 from harness import EPOCHARRAY
-from test_exit_codes import DIRECTLY, ENVIRONMENT, IN_A_PIPELINE, PREAMBLE, run  # noqa: F401
+from test_exit_codes import DIRECTLY, ENVIRONMENT, IN_A_PIPELINE, PREAMBLE
+
+run = test_exit_codes.run
 
 # Each rank writes one file before it leaves the job, and one after. Files say where a rank dies.
 PARTS = """
@@ -50,7 +53,8 @@ def launch(folder):
 
 
 @pytest.mark.parametrize("place, rank, script", [
-    ("after", 0, DIRECTLY), ("after", 1, DIRECTLY), ("after", 3, IN_A_PIPELINE), ("before", 1, DIRECTLY)])
+    ("after", 0, DIRECTLY), ("after", 1, DIRECTLY), ("after", 3, IN_A_PIPELINE),
+    ("before", 1, DIRECTLY)])
 def test_the_end_is_replayed_after_a_loss(run, folder, place, rank, script):
     (folder / f"die-{place}-{rank}").touch()
     job = run(PARTS, "--failure-timeout", 30, script=script).succeeds(90)
@@ -68,11 +72,12 @@ def test_a_loss_without_a_restart_fails_the_job_until_it_is_resumed(run, folder,
     assert "x is 1" in run(PARTS, "--resume").succeeds(60).stdout and has_all_parts(folder, 4)
 
 
-def test_replays_count_against_max_restarts(run, folder):
+@pytest.mark.parametrize("restarts, replays", [(2, 2), (1000, 10)])
+def test_replays_count_against_max_restarts(run, folder, restarts, replays):
     (folder / "always-die-after-2").touch()
-    job = run(PARTS, "--max-restarts", 2)
-    assert job.wait(90) == 137 and FIRST_TRY in job.cause
-    assert job.stderr.count("repeat the program's end") == 2
+    job = run(PARTS, "--max-restarts", restarts)
+    assert job.wait(180) == 137 and FIRST_TRY in job.cause
+    assert job.stderr.count("repeat the program's end") == replays
 
 
 # The second of four workers is lost for good in a phase.
@@ -114,7 +119,8 @@ def test_all_hosts_replay_the_end(make_hosts, launch, folder, rank, workers):
         assert "repeat the program's end" in launcher.succeeds(120).stderr
         assert "x is 2" not in launcher.stdout
     assert has_all_parts(folder, 3 * workers)
-    assert all("finished already" in each.succeeds(90).stderr for each in launch(hosts, *options).values())
+    for launcher in launch(hosts, *options).values():
+        assert "finished already" in launcher.succeeds(90).stderr
 
 
 def test_the_end_is_replayed_on_the_hosts_that_an_earlier_loss_has_left(make_hosts, launch, folder):
@@ -122,7 +128,8 @@ def test_the_end_is_replayed_on_the_hosts_that_an_earlier_loss_has_left(make_hos
     (folder / "hold").touch(), (folder / "die-after-1").touch()
     launchers = launch(hosts, "--failure-timeout", 2, "--start-timeout", 600, source="""
 def hold(phase):
-    time.sleep(0.05), print("ranks", job.size, flush=True), phase.max("on", int(os.path.exists("hold")))
+    time.sleep(0.05), print("ranks", job.size, flush=True)
+    phase.max("on", int(os.path.exists("hold")))
 while job.phase("hold", hold)["on"]:
     pass""" + PARTS)
     launchers[0].wait_for_output("ranks 4")
@@ -177,13 +184,17 @@ def test_a_run_without_its_mark_of_success_is_unfinished(run, folder, place):
 # The launcher hears of the last barrier, and of nothing after it. Each worker dies so once.
 DIES_AT_THE_BARRIER = """mkdir "struck-$EPOCHARRAY_WORKER" 2>/dev/null || exec "$@"
 "$@" 3>&1 >/dev/null | sed -u '/"kind":"left"/q' >&3; kill -KILL $$"""
+DYING = "sh", "-c", DIES_AT_THE_BARRIER, "-", EPOCHARRAY
+GENERATE = "generate", "uniform", "-n", 1000, "--array", "points"
 COMMANDS = [(("drop", "points"), "dropped points"), (("verify", "--repair"), "copies")]
 
 
 @pytest.mark.parametrize("command, result", COMMANDS, ids=["drop", "verify"])
-def test_a_command_gives_its_result_though_its_workers_die_at_the_last_barrier(start, command, result):
-    start("generate", "uniform", "-n", 1000, "--array", "points", "--dir", "store", "--workers", 2).succeeds()
-    job = start("run", "--dir", "store", "--", "sh", "-c", DIES_AT_THE_BARRIER, "-", EPOCHARRAY, *command)
+def test_a_command_gives_its_result_though_its_workers_die_at_the_last_barrier(
+    start, command, result
+):
+    start(*GENERATE, "--dir", "store", "--workers", 2).succeeds()
+    job = start("run", "--dir", "store", "--", *DYING, *command)
     assert result in job.succeeds(60).stdout and "was killed" in job.stderr
 
 
@@ -191,10 +202,10 @@ def test_a_command_gives_its_result_though_its_workers_die_at_the_last_barrier(s
 @pytest.mark.parametrize("command, result", COMMANDS, ids=["drop", "verify"])
 def test_it_does_so_on_several_hosts(make_hosts, folder, command, result, spared):
     hosts = make_hosts(2)
-    for launcher in hosts.launch_all("--", EPOCHARRAY, "generate", "uniform", "-n", 1000, "--array", "points").values():
+    for launcher in hosts.launch_all("--", EPOCHARRAY, *GENERATE).values():
         launcher.succeeds()
     for worker in spared:
         (folder / f"struck-{worker}").mkdir()
-    launchers = hosts.launch_all("--", "sh", "-c", DIES_AT_THE_BARRIER, "-", EPOCHARRAY, *command)
+    launchers = hosts.launch_all("--", *DYING, *command)
     assert result in "".join(each.succeeds(90).stdout for each in launchers.values())
     assert "was killed" in launchers[0].stderr

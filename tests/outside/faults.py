@@ -79,7 +79,7 @@ def kill_rank_0s_workers_once_they_have_left(cluster, *hosts):
         mark.unlink()
     cluster.run += "+"
     for host in hosts:
-        host.launch()
+        host.launch("--start-over")
 
 
 @fault

@@ -167,12 +167,14 @@ void make_room(SharedFolder& folder, uint64_t next_sequence, std::optional<uint6
   fmt::print(stderr, "epocharray: files that no checkpoint needs are left: {}\n", error.what());
 }
 
-/// Whether no job can be ahead of this store, and the next one on it will consult `folder`. One
-/// host's disks can't tell that of a store on several.
-bool has_last_word(const OfflineStore& store, const std::filesystem::path& folder) {
+/// Whether this store's last job held that very head, so that no job can be ahead of the store. One
+/// host's disks have no ledger to tell that, and a copy's ledger has an earlier head.
+bool has_last_word(const OfflineStore& store, const std::filesystem::path& folder,
+                   const Head& head) {
+  const wire::LedgerRecord& ledger = store.commit().ledger;
   std::error_code missing;
-  return !has_only_disks(store.folder()) &&
-         std::filesystem::equivalent(store.commit().ledger.checkpoint_folder(), folder, missing);
+  return ledger.head() == head.number &&
+         std::filesystem::equivalent(ledger.checkpoint_folder(), folder, missing);
 }
 
 void close(SharedFolder& folder, const Head& open, const Manifest& last, uint64_t random) {
@@ -209,7 +211,7 @@ CheckpointBytes write_checkpoint(const OfflineStore& store, const std::filesyste
     *manifest.add_files() = std::move(file);
   }
   run_now(publish(*shared, manifest, draft));
-  if (head.is_open && has_last_word(store, folder)) close(*shared, head, manifest, attempt);
+  if (head.is_open && has_last_word(store, folder, head)) close(*shared, head, manifest, attempt);
   return bytes;
 }
 

@@ -125,6 +125,7 @@ OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t>
     disks_.push_back(std::move(disk));
   }
   if (!commit_) throw DataUnavailable(fmt::format("no manifest in {} can be read", folder_));
+  if (ledger) commit_->ledger.set_head(ledger->head());
 
   missing_ = plan.damage;
   if (!plan.absent_machines.empty()) {

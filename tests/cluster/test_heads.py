@@ -64,7 +64,8 @@ def test_a_job_without_the_option_opens_the_head_of_its_stores_folder(run, start
 
 def test_a_store_that_takes_its_run_to_another_folder_leaves_the_first_open(run, folder):
     cut_short(folder, "stop-1", lambda: run("first", *NAMED, *PROGRAM))
-    cut_short(folder, "stop-2", lambda: run("first", "--run", "r", "--checkpoint", "next", *PROGRAM))
+    elsewhere = "--run", "r", "--checkpoint", "next"
+    cut_short(folder, "stop-2", lambda: run("first", *elsewhere, *PROGRAM))
     assert abandoning(run("second", *NAMED, *PROGRAM))
     (folder / "next").rename(folder / "moved")
     assert counts_of(run("first", "--run", "r", "--checkpoint", "moved", *PROGRAM)) == [1] * PHASES
@@ -150,13 +151,14 @@ def test_a_second_run_needs_a_folder_of_its_own(run, folder, first, second):
         assert "checkpoints of another run" in refusal_of(run(store, *KEPT, *second))
     assert files_in(folder / "saved") == before
     assert counts_of(run("second", "--checkpoint", "alone", *second)) == [1] * PHASES
-    assert counts_of(run("third", "--checkpoint", "after", "--from", "saved", *second)) == [2] * PHASES
+    chained = run("third", "--checkpoint", "after", "--from", "saved", *second)
+    assert counts_of(chained) == [2] * PHASES
 
 
 @pytest.mark.parametrize("moment", ["before it joins", "in a phase"])
 @pytest.mark.parametrize("where", [("new", "--from", "saved", "--checkpoint", "next"),
                                    ("store", *KEPT)], ids=["branch", "repeat"])
-def test_a_run_that_loses_its_disks_early_is_not_resumed_as_the_run_before(run, folder, where, moment):
+def test_a_run_that_loses_its_disks_early_is_not_resumed_as_the_last(run, folder, where, moment):
     (folder / "counts.py").write_text(COUNTS.replace("with epoch", "pass_by('start')\nwith epoch"))
     counts_of(run("store", *KEPT, *PROGRAM))
     crash_in("start" if moment == "before it joins" else 1, folder, lambda: run(*where, *PROGRAM))
@@ -184,3 +186,11 @@ def test_a_copy_that_is_behind_the_checkpoints_is_outdated(run, folder):
     copy_folder(folder / "store", folder / "copy")
     counts_of(run("store", *NAMED, *PROGRAM))
     assert "is outdated" in refusal_of(run("copy", "--run", "r", *PROGRAM))
+
+
+def test_the_checkpoint_of_a_copy_does_not_close_the_originals_head(run, start, folder):
+    crash_in(1, folder, lambda: run("store", *NAMED, *PROGRAM))
+    copy_folder(folder / "store", folder / "copy")
+    crash_in(2, folder, lambda: run("store", *NAMED, *PROGRAM))
+    start("checkpoint", "saved", "--dir", "copy").succeeds()
+    assert abandoning(run("new", *NAMED, *PROGRAM))

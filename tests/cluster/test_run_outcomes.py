@@ -103,7 +103,8 @@ def test_every_way_to_go_on_counts_each_phase_once(run, folder, name, before, ho
         return run(store, *(("--checkpoint", saved) if has_checkpoints else ()), *words)
 
     first = (*name, *PROGRAM) if before == "the same" else (*PROGRAM, "another")
-    assert counts_of(launch("last", "saved" if before == "the same" else "first", *first)) == [1] * PHASES
+    its_folder = "saved" if before == "the same" else "first"
+    assert counts_of(launch("last", its_folder, *first)) == [1] * PHASES
     copy_folder(folder / "last", folder / "older")
     again = ("--start-over",) if name and before == "the same" else ()
     cut_short(folder, how, lambda: launch("last", "saved", *name, *again, *PROGRAM))
@@ -201,10 +202,13 @@ def test_a_job_that_follows_its_sources_run_is_not_resumed_as_that_run(run, star
 @pytest.mark.parametrize("option", ["--from", "--checkpoint"])
 def test_a_sweep_goes_on_from_its_checkpoints(run, folder, option):
     counts_of(run("store", "--run", "one", "--checkpoint", "one", *PROGRAM))
-    cut_short(folder, "stop-2", lambda: run("store", "--run", "two", "--checkpoint", "two", *PROGRAM))
+    cut_short(folder, "stop-2",
+              lambda: run("store", "--run", "two", "--checkpoint", "two", *PROGRAM))
     assert counts_of(run("analysis", "--from", "two", *PROGRAM, "another")) == [3, 3, 2]
-    answers = [counts_of(run("new", "--run", name, option, name if option == "--checkpoint" else "two",
-                             *PROGRAM)) for name in ("one", "two", "three")]
+    answers = [
+        counts_of(run("new", "--run", name, option, "two" if option == "--from" else name,
+                      *PROGRAM))
+        for name in ("one", "two", "three")]
     # With a folder of its own, the first run repeats what follows its last phase.
     assert answers == [None if option == "--from" else [1] * PHASES, [2] * PHASES, [3] * PHASES]
 

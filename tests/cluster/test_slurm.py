@@ -233,7 +233,8 @@ def test_no_step_is_left_to_the_sites_wait_time(folder):
 
 
 def options_of_launch(folder):
-    return (folder / "launched").read_text().partition("--run batch")[2].partition("--secret")[0].split()
+    words = (folder / "launched").read_text().split()
+    return words[words.index("batch") + 1:words.index("--secret-file")]
 
 
 @pytest.mark.parametrize("state, holder, slurm_says, abandons", [

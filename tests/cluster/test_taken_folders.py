@@ -180,7 +180,8 @@ def abandoning(folder):
 
 @pytest.mark.parametrize("first", ["all", "the outdated", "the outdated, which once listed all"])
 @pytest.mark.parametrize("has_option", [False, True])
-def test_an_outdated_store_waits_for_the_live_one_and_gives_way(make_hosts, folder, first, has_option):
+def test_an_outdated_store_waits_for_the_live_one_and_gives_way(make_hosts, folder, first,
+                                                                has_option):
     job = Committing(make_hosts(5), folder)
     how = {"among": range(5), "options": ("--new", "--start-timeout", 5)} if "once" in first else {}
     stop_at_a_checkpoint(job, folder, 0, 1, 2, **how)
@@ -238,7 +239,8 @@ def test_nothing_commits_unless_the_head_is_written(mount, make_hosts, folder, t
 
 
 @pytest.mark.parametrize("end", ["stop", "crash"])
-def test_the_same_hosts_restore_the_checkpoint_after_two_disks_are_wiped(make_hosts, start, folder, end):
+def test_the_same_hosts_restore_the_checkpoint_after_two_disks_are_wiped(make_hosts, start, folder,
+                                                                         end):
     job, options = Committing(make_hosts(3), folder), ()
     if end == "stop":
         stop_at_a_checkpoint(job, folder, 0, 1, 2)
@@ -332,7 +334,7 @@ def test_a_folder_that_gave_way_can_be_discarded_once_the_other_hosts_have_resto
     assert "discarded" in start("discard", "--dir", job.hosts.folder(1)).succeeds().stdout
 
 
-def test_a_listed_host_waits_for_added_ones_that_are_ahead_of_the_checkpoint(make_hosts, start, folder):
+def test_a_listed_host_waits_for_added_ones_that_have_saved_more(make_hosts, start, folder):
     job = Committing(make_hosts(4), folder)
 
     def launch(*which):

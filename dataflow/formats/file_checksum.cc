@@ -2,59 +2,23 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <cstring>
 #include <future>
 #include <iterator>
+#include <numeric>
 #include <sstream>
 
 #include "base/check.h"
-#include "base/hash.h"
+#include "base/outputs.h"
 #include "base/reduce.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
 namespace {
 
-// A word's weight is the product of one for its place in its page, and one for that page. Saved
-// runs depend on these numbers.
-using Word = std::uint32_t;
-constexpr std::uint64_t kWordsPerPage = 1024;
-constexpr std::uint64_t kBytesPerPage = kWordsPerPage * sizeof(Word);
 constexpr std::uint64_t kBytesPerRead = 1 << 20;
-
-constexpr auto kWeights = [] {
-  std::array<std::uint64_t, kWordsPerPage> weights{};
-  for (std::uint64_t word = 0; word < kWordsPerPage; ++word) weights[word] = scramble(~word);
-  return weights;
-}();
-
-/// `bytes` begin at `offset`, and lie within one page.
-std::uint64_t sum_in_page(std::uint64_t offset, std::span<const std::byte> bytes) {
-  std::uint64_t sum = 0, at = offset % kBytesPerPage;
-  const std::byte* next = bytes.data();
-  const std::uint64_t end = at + bytes.size();
-  const auto add_byte = [&] {
-    sum += kWeights[at / sizeof(Word)] *
-           (std::to_integer<std::uint64_t>(*next++) << (8 * (at % sizeof(Word))));
-  };
-  for (; at < end && at % sizeof(Word) != 0; ++at) add_byte();
-  const auto weights = std::span(kWeights).subspan(at / sizeof(Word), (end - at) / sizeof(Word));
-#pragma GCC unroll 8
-  for (const std::uint64_t weight : weights) {
-    Word word = 0;
-    std::memcpy(&word, next, sizeof word);
-    next += sizeof word;
-    sum += weight * word;
-  }
-  at += weights.size() * sizeof(Word);
-  for (; at < end; ++at) add_byte();
-  return sum * (scramble(offset / kBytesPerPage + 1) | 1);
-}
 
 void add_range(FileChecksum& checksum, const File& file, Range range,
                std::vector<std::byte>& buffer) {
@@ -69,9 +33,9 @@ void add_range(FileChecksum& checksum, const File& file, Range range,
 
 void FileChecksum::add(std::uint64_t offset, std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
-    const std::uint64_t count = std::min(bytes.size(), kBytesPerPage - offset % kBytesPerPage);
+    const std::uint64_t count = std::min(bytes.size(), kStripeBytes - offset % kStripeBytes);
     std::int64_t& lane = sums_[offset / kStripeBytes % kLanes];
-    lane = reduced<std::int64_t>(Reduce::sum, lane, sum_in_page(offset, bytes.first(count)));
+    lane = reduced<std::int64_t>(Reduce::sum, lane, weighted_sum(offset, bytes.first(count)));
     bytes = bytes.subspan(count);
     offset += count;
   }
@@ -95,7 +59,6 @@ void FileChecksum::add_file_except(const std::string& path, std::vector<Range> r
 }
 
 std::string FileContents::encode() const {
-  if (changed_s) return fmt::format("{} {}.0", bytes, *changed_s);
   return fmt::format("{} {}", bytes, fmt::join(sums, " "));
 }
 
@@ -104,17 +67,19 @@ FileContents FileContents::decode(const std::string& text) {
   std::istringstream numbers(text);
   numbers >> contents.bytes;
   contents.sums.assign(std::istream_iterator<std::int64_t>(numbers), {});
-  if (!numbers.eof() && !contents.sums.empty()) contents = {contents.bytes, {}, contents.sums[0]};
+  if (!numbers.eof()) contents.sums.clear();
   return contents;
+}
+
+std::uint64_t FileContents::checksum() const {
+  return std::accumulate(sums.begin(), sums.end(), std::uint64_t{0});
 }
 
 bool FileContents::matches(const std::string& path, std::span<const std::uint64_t> lanes,
                            int threads) const {
   constexpr std::uint64_t kStripe = FileChecksum::kStripeBytes;
   const File file(path, O_RDONLY);
-  if (file.size() != bytes) return false;
-  if (struct stat status{}; changed_s)
-    return ::stat(path.c_str(), &status) == 0 && status.st_mtime == *changed_s;
+  if (file.size() != bytes || lacks_checksum()) return false;
   std::atomic<std::size_t> taken = 0;
   std::atomic<bool> is_same = true;
   const auto check_lanes = [&] {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,10 +38,11 @@ struct FileContents {
   std::uint64_t bytes = 0;
   /// Of the lanes that the file reaches. None if a version that made no checksum began the file.
   std::vector<std::int64_t> sums;
-  /// Without sums, the time of the file's last change stands in for them, in whole seconds.
-  std::optional<std::int64_t> changed_s;
 
-  /// Decimal numbers between spaces. Version 0.1 wrote the size and a time with a fraction.
+  bool lacks_checksum() const { return bytes > 0 && sums.empty(); }
+  /// Of all lanes together.
+  std::uint64_t checksum() const;
+  /// Decimal numbers between spaces. What version 0.1 wrote is decoded without sums.
   std::string encode() const;
   static FileContents decode(const std::string& text);
   /// Whether the file has this size, and the right bytes in `lanes`. Throws UsageError if it can't

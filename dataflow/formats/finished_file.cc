@@ -1,30 +1,16 @@
 #include "dataflow/formats/finished_file.h"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <fmt/format.h>
-#include <fnmatch.h>
 
 #include <filesystem>
 
+#include "base/outputs.h"
 #include "dataflow/tables/file.h"
 
 namespace epocharray::dataflow {
 namespace {
 
 namespace fs = std::filesystem;
-
-// No check can tell a program's own edit of its output from a foreign file, so the user says it.
-constexpr char kChangedVariable[] = "EPOCHARRAY_CHANGED_OUTPUTS";
-
-bool is_declared_changed(const std::string& name) {
-  const char* const patterns = std::getenv(kChangedVariable);
-  if (patterns == nullptr) return false;
-  const std::vector<std::string> each = absl::StrSplit(patterns, ':');
-  return name == patterns || std::ranges::any_of(each, [&](const std::string& pattern) {
-           return name == pattern || fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
-         });
-}
 
 bool exists_now(const std::string& path) {
   // NFS forgets what it knew of a name when the folder is opened.
@@ -33,21 +19,17 @@ bool exists_now(const std::string& path) {
   return fs::exists(path, ignored);
 }
 
-/// The same for every spelling of an output's name. An output replaces a link, and not its target.
-std::string key_of(const std::string& name) {
+[[noreturn]] void refuse(const std::string& name, const char* finding, const std::string& remedy) {
+  throw UsageError(why_output_is_refused(name, finding, remedy));
+}
+
+}  // namespace
+
+std::string path_of_output(const std::string& name) {
   std::error_code ignored;
   const fs::path path = fs::absolute(name);
   return fs::weakly_canonical(path.parent_path(), ignored) / path.filename();
 }
-
-[[noreturn]] void refuse(const std::string& name, const char* finding, const std::string& remedy) {
-  throw UsageError(
-      fmt::format("{}: the run that this one continues wrote it, but {}: put it back, or {}. If "
-                  "that is as you meant it, set {}={}",
-                  name, finding, remedy, kChangedVariable, name));
-}
-
-}  // namespace
 
 void check_still_exists(const Job& job, const std::string& name, const std::string& remedy) {
   if (!job.was_under_way() && !is_declared_changed(name) && !exists_now(name))
@@ -67,18 +49,16 @@ void expect_contents(Job& job, const std::string& name, FileContents contents,
     for (std::uint64_t lane = rank; lane < is_checked.size(); lane += size) {
       if (!is_checked[lane]) lanes.push_back(lane);
     }
-    if (!contents.matches(path, lanes, threads))
-      refuse(name,
-             contents.changed_s ? "the file of that name has another size or time"
-                                : "the file of that name has other contents",
-             remedy);
+    if (contents.lacks_checksum())
+      refuse(name, "in version 0.1, which saved no checksum to compare it with", remedy);
+    if (!contents.matches(path, lanes, threads)) refuse(name, kHasOtherContents, remedy);
     for (const std::uint64_t lane : lanes) is_checked[lane] = true;
   };
-  job.check_after_replay(key_of(name), std::move(check));
+  job.check_after_replay(path_of_output(name), std::move(check));
 }
 
 void expect_any_contents(Job& job, const std::string& name) {
-  job.check_after_replay(key_of(name), [](int, int) {});
+  job.check_after_replay(path_of_output(name), [](int, int) {});
 }
 
 }  // namespace epocharray::dataflow

@@ -6,6 +6,9 @@
 
 namespace epocharray::dataflow {
 
+/// The same for every spelling of an output's name. An output replaces a link, and not its target.
+std::string path_of_output(const std::string& name);
+
 // The checks throw a UsageError that ends in `remedy`. They look only in a job that has not
 // committed yet, since a finished output may be moved while its job goes on. They pass over the
 // files that EPOCHARRAY_CHANGED_OUTPUTS names.

@@ -11,9 +11,11 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "dataflow/formats/finished_file.h"
 #include "dataflow/formats/format.h"
 #include "dataflow/tables/file.h"
 #include "epocharray/job.hpp"
+#include "epocharray/outputs.hpp"
 
 namespace epocharray::dataflow {
 namespace {
@@ -196,12 +198,13 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
     const std::int64_t bytes = saved.integer("bytes");
     if (bytes == 0 || bytes != Slices(paths_).digest_of_all()) throw_changed();
   }
-  // A resume can't tell the run's own output from an input that the user wants read.
-  if (!added.empty() && !job.was_under_way()) {
+  const auto foreign = std::ranges::find_if_not(
+      added, [&](const std::string& path) { return detail::has_published(path_of_output(path)); });
+  if (foreign != added.end() && !job.was_under_way()) {
     throw UsageError(fmt::format(
         "the input has changed: its wildcard now matches {} too. If that is an output, move it "
         "away. If it is to be read, start again with --start-over",
-        added[0]));
+        *foreign));
   }
 }
 

@@ -334,8 +334,6 @@ void PartialFile::finish() const {
     const auto sums = writing_->checksum.sums();
     const std::uint64_t stripes = ceil_div(contents_.bytes, FileChecksum::kStripeBytes);
     contents_.sums.assign(sums.begin(), sums.begin() + std::min(stripes, sums.size()));
-  } else {
-    contents_.changed_s = finished_->gathered<Identity>("identity")[0].changed[0];
   }
   if (is_replaying_ && need_ == Need::required) {
     expect_contents(job_, name_, contents_, kRemedy, path_);
@@ -369,10 +367,11 @@ void PartialFile::check_bytes() const {
   const auto reject = [&](const Phase& phase) {
     // Only a stop earns another try. A file system that spoils files would do so for ever.
     if (need_ != Need::required && !has_seen_creation_) return phase.max(kGivenUp, 1);
-    throw UsageError(fmt::format(
-        "{} was cut short or changed: it does not hold what this run wrote, so it does not become "
-        "{}. To write it anew, {}",
-        path_, name_, need_ == Need::required ? "use --start-over" : "resume"));
+    throw UsageError(
+        fmt::format("{} {}, so it does not become {}. To write it anew, {}", path_,
+                    writing_ ? "was cut short or changed: it does not hold what this run wrote"
+                             : "was begun by version 0.1, which made no checksum",
+                    name_, need_ == Need::required ? "use --start-over" : "resume"));
   };
   // What was right before an abort is not read again, so that frequent faults can't stall it.
   std::vector<char> is_right(contents_.sums.size());
@@ -390,7 +389,7 @@ void PartialFile::check_bytes() const {
     has_seen_check_ = true;
     if (should_give_up()) {
       phase.max(kGivenUp, 1);
-    } else if (writing_ && has_wrong_size()) {
+    } else if (!writing_ || has_wrong_size()) {
       reject(phase);
     }
     phase.for_each(is_right.size(), [&](std::uint64_t lane) { check_lane(phase, lane); });
@@ -416,30 +415,43 @@ void PartialFile::publish() const {
   // A replaceable file that is lost before it has its name is written anew, but not one after.
   if (need_ != Need::required) expect_contents(job_, name_, contents_, remedy);
   check_still_exists(job_, name_, remedy);
+  detail::note_replayed_output(output());
+}
+
+detail::Output PartialFile::output() const {
+  // A simulation's last output may give way to another at a resume, but its snapshots stay.
+  return {name_, path_of_output(name_), contents_.bytes, contents_.checksum(),
+          /*is_checked=*/need_ != Need::replaceable || before_naming_};
 }
 
 Results PartialFile::take_the_name() const {
-  const Identity ours = finished_->gathered<Identity>("identity").at(0);
   const auto rename = [&](Phase& phase) {
     if (need_ == Need::unwanted) return;
     // A check that was only replayed may be from before a stop.
     if (!has_seen_check_ && identity_of(path_)) return phase.max("is_unchecked", 1);
-    if (before_naming_ && identity_of(path_)) before_naming_(contents_);
-    take_permissions(path_, name_);
-    std::error_code error;
-    fs::rename(path_, name_, error);
-    const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
-    const bool was_gone = error == std::errc::no_such_file_or_directory;
-    // Nobody has compared the contents of a replaceable file that has the name already.
-    if (was_gone && need_ == Need::replaceable) return;
-    if (was_gone && need_ == Need::repeatable && !has_seen_creation_) return;
-    if (error && !(was_gone && ours.is_same(identity_of(name_))))
-      throw UsageError(path_ + ": " + error.message());
-    folder.sync();
-    fs::remove(spare_path_, error);  // Until now, a checkpoint may have needed it.
-    phase.gather("named", 0, 1);
+    if (detail::publish_output(output(), [&] { return rename_file(); }))
+      phase.gather("named", 0, 1);
   };
   return on_one_worker(job_, "name the output", rename);
+}
+
+/// False if the file is given up.
+bool PartialFile::rename_file() const {
+  const Identity ours = finished_->gathered<Identity>("identity").at(0);
+  if (before_naming_ && identity_of(path_)) before_naming_(contents_);
+  take_permissions(path_, name_);
+  std::error_code error;
+  fs::rename(path_, name_, error);
+  const File folder(folder_of(name_), O_RDONLY);  // NFS then forgets what had the name.
+  const bool was_gone = error == std::errc::no_such_file_or_directory;
+  // Nobody has compared the contents of a replaceable file that has the name already.
+  if (was_gone && need_ == Need::replaceable) return false;
+  if (was_gone && need_ == Need::repeatable && !has_seen_creation_) return false;
+  if (error && !(was_gone && ours.is_same(identity_of(name_))))
+    throw UsageError(path_ + ": " + error.message());
+  folder.sync();
+  fs::remove(spare_path_, error);  // Until now, a checkpoint may have needed it.
+  return true;
 }
 
 /// The copy is made in one phase, and each attempt has a file of its own. So all who wrote to the

@@ -18,6 +18,7 @@
 #include "dataflow/formats/file_checksum.h"
 #include "dataflow/passes/pass.h"
 #include "dataflow/tables/table.h"
+#include "epocharray/outputs.hpp"
 
 namespace epocharray::dataflow {
 
@@ -115,6 +116,8 @@ class PartialFile {
   bool has_wrong_size() const;
   void check_bytes() const;
   Results take_the_name() const;
+  bool rename_file() const;
+  detail::Output output() const;
   void change_to_a_copy(std::uint64_t bytes, std::uint64_t first_generation) const;
 
   Job& job_;

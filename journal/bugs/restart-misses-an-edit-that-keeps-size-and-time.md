@@ -7,7 +7,7 @@
 **Cause.** Before a restart, a launcher knows a file above 1 MiB only by its size and time.
 
 **Fix.** `CodeWatch` notes the checksums of the large files that the command names, up to 256 MiB in all. It reads one again only if its inode or `ctime` is another.
-A new `ctime` alone can't count as an edit: `chmod`, a hard link or a backup would then keep workers out. So [larger inputs and libraries](../../tests/known_bugs/restart-misses-an-edit-of-a-huge-input) remain.
+A new `ctime` alone can't count as an edit: `chmod`, a hard link or a backup would then keep workers out. So larger inputs and libraries [came later](edit-of-a-huge-input-is-missed.md).
 
 **Test.** `test_a_restart_compares_large_inputs_and_packages` in tests/cluster/test_same_inputs.py.
 

@@ -5,7 +5,7 @@
 **Cause.** Each worker that starts expands the wildcard. [Only snapshots](wildcard-takes-in-the-runs-own-snapshots.md) were kept out of it.
 
 **Fix.** The phase that stamps the input saves a checksum of each name. If the stamp differs, a replay leaves out the new names, and compares again. Within a job that is [under way](moved-output-and-a-killed-worker-fail-the-job.md), it then goes on.
-A resume can't tell an output from a new input that the user wants read. So it is still refused, but names the file, and goes on once that is moved away. That much is [an open bug](../../tests/known_bugs/own-output-in-the-wildcard-stops-a-resume). A refusal at the start would have stopped commands that work.
+A resume can't tell an output from a new input that the user wants read. So it is still refused, but names the file, and goes on once that is moved away. That much was [mended later](resume-misses-a-replaced-output-of-a-loop.md). A refusal at the start would have stopped commands that work.
 
 **Test.** `test_a_finished_output_does_not_stop_a_replacement` in tests/cluster/test_resumed_outputs.py.
 

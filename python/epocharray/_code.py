@@ -1,42 +1,67 @@
-"""Tells the launcher which modules the program uses, so no worker restarts on an edit."""
+"""Tells the library which modules the program uses, so that no run mixes two versions of one."""
 import os
 import sys
 import sysconfig
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec
+from types import CodeType, ModuleType
 from typing import Any, Optional, Sequence
 
 from . import _native
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
-_THIS_PACKAGE = os.path.dirname(__file__) + os.sep
 _SYSTEM = ("/usr/lib/", "/usr/lib64/")  # Its packages may be updated under any job.
 
+_imported: set[str] = set()
+_run_before_join: Optional[set[str]] = set()
 
-def _report(file: Optional[str], name: str = "") -> None:
-    """A resume compares only modules with a name, so a run may go on after an upgrade."""
-    if not isinstance(file, str):
+
+def _report(file: object, name: str) -> None:
+    if not isinstance(file, str) or file.startswith("<"):
         return
     is_installed = bool({"site-packages", "dist-packages"} & set(file.split(os.sep)))
-    if file.startswith(_SYSTEM if is_installed else _STANDARD_LIBRARY):
-        return
-    name = "" if is_installed or file.startswith(_THIS_PACKAGE) else name
-    _native.report_code(os.fsencode(file), os.fsencode(name))
+    if name:
+        _imported.add(file)
+    if not file.startswith(_SYSTEM if is_installed else _STANDARD_LIBRARY):
+        _native.note_module(os.fsencode(file), os.fsencode(name))
 
 
 class _LaterImports:
-    """A finder that only watches."""
+    """A finder that asks the others, and watches what they find."""
 
-    @staticmethod
-    def find_spec(name: str, path: Optional[Sequence[str]] = None, _target: Any = None) -> None:
-        if spec := PathFinder.find_spec(name, path):
-            _report(spec.origin)
+    def find_spec(self, name: str, path: Optional[Sequence[str]] = None,
+                  target: Optional[ModuleType] = None) -> Optional[ModuleSpec]:
+        for finder in sys.meta_path[sys.meta_path.index(self) + 1:]:
+            if not hasattr(finder, "find_spec"):
+                break
+            if spec := finder.find_spec(name, path, target):
+                _report(spec.has_location and spec.origin, name)
+                return spec
+        return None
+
+
+def _hear(event: str, arguments: tuple[Any, ...]) -> None:
+    """Watches for files that are run by their path, as with runpy or spec_from_file_location."""
+    if event != "exec" or not isinstance(code := arguments[0], CodeType):
+        return
+    if _run_before_join is not None:
+        _run_before_join.add(code.co_filename)
+    elif code.co_filename not in _imported:
+        _report(code.co_filename, "")
 
 
 def report_modules() -> None:
-    """Those that are imported, which a resume compares too, and from now on those that will be."""
-    if any(isinstance(finder, _LaterImports) for finder in sys.meta_path):
+    """Reports the modules that are loaded, and from now on each that will be."""
+    global _run_before_join
+    if _run_before_join is None:
         return
     for name, module in list(sys.modules.items()):
-        if issubclass(type(module), type(sys)):  # Any use of a lazy module would load it.
+        if issubclass(type(module), ModuleType):  # Any use of a lazy module would load it.
             _report(object.__getattribute__(module, "__dict__").get("__file__"), str(name))
     sys.meta_path.insert(0, _LaterImports())
+    files, _run_before_join = _run_before_join, None
+    for file in files - _imported:
+        _report(file, "")
+
+
+if "EPOCHARRAY_WORKER" in os.environ:
+    sys.addaudithook(_hear)

@@ -7,7 +7,7 @@ _Results = dict[str, Union[bytes, NDArray[Any]]]
 
 version: str
 
-def report_code(file: bytes, module_name: bytes) -> None: ...
+def note_module(file: bytes, name: bytes) -> None: ...
 
 class Intent:
     read: ClassVar[Intent]

@@ -4,7 +4,7 @@ ea_library(api
           client.cc contribution.cc copies.cc for_each.cc job.cc
           derived.cc recipes.cc
           kept_reads.cc long_loop.cc process_end.cc reductions.cc rules.cc runtime.cc
-          save_gate.cc scratch.cc parameters.cc stopped_run.cc unsaved_phases.cc
+          save_gate.cc scratch.cc outputs.cc parameters.cc stopped_run.cc unsaved_phases.cc
   DEPENDS ea_launcher_link ea_ledger ea_recorder ${CMAKE_DL_LIBS})
 
 # What programs link: the public headers, and all that stands behind them.

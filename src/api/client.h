@@ -7,6 +7,7 @@
 #include "api/array_handles.h"
 #include "api/contribution.h"
 #include "api/kept_reads.h"
+#include "api/outputs.h"
 #include "api/parameters.h"
 #include "api/recipes.h"
 #include "api/rules.h"
@@ -98,6 +99,9 @@ class Client {
   void declare_parameter(std::string_view name, std::string_view value);
   /// As in Job.
   void check_after_replay(std::string name, std::function<void(int, int)> check);
+  bool publish_output(const Output& output, const std::function<bool()>& give_name);
+  void note_replayed_output(const Output& output);
+  const Outputs& outputs() const { return outputs_; }
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
@@ -156,6 +160,7 @@ class Client {
   void set_rank_info(Worker::RankInfo rank_info);
   /// Other workers may have saved a parameter while this one was away, so each recovery calls it.
   void check_parameters();
+  void check_outputs_after_replay();
   void run_checks_after_replay();
   void choose_whether_to_commit();
   void commit_nothing(std::string why);
@@ -234,6 +239,7 @@ class Client {
   Setup setup_;
   const ArrayId first_own_array_;
   Parameters parameters_;
+  Outputs outputs_{runtime_.settings().checkpoint, rank_info_.run};
   Contribution contribution_;
   Accumulators accumulators_;
   Rules rules_;

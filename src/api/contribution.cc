@@ -22,7 +22,14 @@ void Contribution::set(wire::Attribute attribute) {
   place = std::move(attribute);
 }
 
+void Contribution::set(const wire::Parameter& parameter) {
+  const std::lock_guard lock(mutex_);
+  check_is_open();
+  parameters_[parameter.name()] = parameter;
+}
+
 void Contribution::add(wire::Outcome outcome) {
+  for (const wire::Parameter& parameter : outcome.parameters()) set(parameter);
   for (wire::Reduction& reduction : *outcome.mutable_reductions()) add(std::move(reduction));
   for (wire::Attribute& attribute : *outcome.mutable_attributes()) set(std::move(attribute));
 }
@@ -37,6 +44,7 @@ wire::Outcome Contribution::outcome() const {
   wire::Outcome outcome;
   for (const auto& [name, reduction] : reductions_) *outcome.add_reductions() = reduction;
   for (const auto& [name, attribute] : attributes_) *outcome.add_attributes() = attribute;
+  for (const auto& [name, parameter] : parameters_) *outcome.add_parameters() = parameter;
   return outcome;
 }
 
@@ -57,6 +65,7 @@ void Contribution::clear() {
   const std::lock_guard lock(mutex_);
   reductions_.clear();
   attributes_.clear();
+  parameters_.clear();
   is_open_ = true;
 }
 

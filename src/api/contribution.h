@@ -16,6 +16,7 @@ class Contribution {
  public:
   void add(wire::Reduction reduction);
   void set(wire::Attribute attribute);
+  void set(const wire::Parameter& parameter);
   void add(wire::Outcome outcome);
   void forget_attributes(const std::function<bool(const std::string& name)>& is_chosen);
   wire::Outcome outcome() const;
@@ -32,6 +33,7 @@ class Contribution {
   bool is_open_ = true;
   std::map<std::string, wire::Reduction> reductions_;
   std::map<std::string, wire::Attribute> attributes_;
+  std::map<std::string, wire::Parameter> parameters_;
 };
 
 /// What a sync has returned, as the program sees it.

@@ -25,9 +25,33 @@ std::string summary_of(std::string_view value) {
                      sum);
 }
 
+std::string why_code_is_refused(const std::string& file) {
+  return fmt::format(
+      "this job is not like the run that it continues: {0} has changed since that run loaded it. "
+      "Put it back. If you have mended or upgraded it, and the saved phases are still right, use "
+      "--resume-changed and no --resume. If it has no bearing on the answer, add --may-differ "
+      "'{0}'",
+      file);
+}
+
 }  // namespace
 
+void Parameters::declare(const Code& code) {
+  const std::lock_guard lock(mutex_);
+  const auto [known, is_new] = declared_.emplace(kOfCode + code.name, code.digest);
+  if (is_new) unsaved_.insert(*known);
+  if (known->second != code.digest) reloaded_file_ = code.file;
+  files_[known->first] = code.file;
+}
+
+bool Parameters::are_all_saved() const {
+  const std::lock_guard lock(mutex_);
+  return unsaved_.empty() && !reloaded_file_;
+}
+
 void Parameters::declare(std::string_view name, std::string_view value) {
+  if (name.starts_with('\t')) throw UsageError("a parameter's name can't begin with a tab");
+  const std::lock_guard lock(mutex_);
   const std::string summary = summary_of(value);
   const auto [known, is_new] = declared_.emplace(name, summary);
   if (is_new) unsaved_.insert(*known);
@@ -37,9 +61,14 @@ void Parameters::declare(std::string_view name, std::string_view value) {
 }
 
 std::optional<std::string> Parameters::compare_with(const Metadata& metadata, uint64_t run) {
+  const std::lock_guard lock(mutex_);
+  if (reloaded_file_) return why_code_is_refused(*reloaded_file_);
   for (auto mine = unsaved_.begin(); mine != unsaved_.end();) {
-    const std::string* saved = metadata.parameter_of(run, mine->first);
+    const bool is_code = files_.contains(mine->first);
+    const std::string* saved =
+        is_code && sync_ == Sync::replacement ? nullptr : metadata.parameter_of(run, mine->first);
     if (saved != nullptr && *saved != mine->second) {
+      if (is_code) return why_code_is_refused(files_.at(mine->first));
       return fmt::format(
           "parameter '{}' is {} here, but the run that this one continues has {}: give it that "
           "value, or begin a new run",
@@ -51,11 +80,16 @@ std::optional<std::string> Parameters::compare_with(const Metadata& metadata, ui
 }
 
 void Parameters::add_unsaved_to(wire::Outcome& contribution) const {
-  for (const auto& [name, value] : unsaved_) {
-    wire::Parameter& parameter = *contribution.add_parameters();
+  const std::lock_guard lock(mutex_);
+  auto& parameters = *contribution.mutable_parameters();
+  if (sync_ == Sync::replacement) parameters.Add()->set_name(kOfCode);
+  for (const auto& [name, value] : sync_ == Sync::news ? unsaved_ : declared_) {
+    wire::Parameter& parameter = *parameters.Add();
     parameter.set_name(name);
     parameter.set_value(value);
   }
+  std::sort(parameters.pointer_begin(), parameters.pointer_end(),
+            [](const auto* a, const auto* b) { return a->name() < b->name(); });
 }
 
 void Client::declare_parameter(std::string_view name, std::string_view value) {
@@ -70,6 +104,17 @@ void Client::declare_parameter(std::string_view name, std::string_view value) {
 }
 
 void Client::check_parameters() {
+  const Settings& settings = runtime_.settings();
+  // Our own commands keep their saved runs going across releases. Without a launcher none goes on.
+  if (!settings.command.is_own && !settings.command.words.empty()) {
+    for (const Code& code : take_new_code()) {
+      const auto names_it = [&](const std::string& word) { return is_named_by(word, code); };
+      if (std::ranges::none_of(settings.inputs.may_differ, names_it)) parameters_.declare(code);
+    }
+  }
+  using Sync = Parameters::Sync;
+  const bool replaces = settings.start == Start::resume_changed && !rank_info_.was_under_way;
+  parameters_.expect(has_committed_ ? Sync::news : replaces ? Sync::replacement : Sync::all);
   if (parameters_.are_all_saved()) return;
   const std::optional<std::string> difference = runtime_.enter([&](Worker& worker) {
     return parameters_.compare_with(phases_of(worker), run_in_store(worker, rank_info_.run));

@@ -91,7 +91,9 @@ void Client::choose_whether_to_commit() {
     return why_not_to_commit(record, needs_resume(record, store));
   });
   std::ranges::for_each(outputs, report_output);
+  report_run(rank_info_.run);
   if (!why.empty()) commit_nothing(std::move(why));
+  check_outputs_after_replay();
   if (settings.is_search) allow_scratch(true);
   const bool must_write = settings.command.is_own || !settings.command.name.empty() || repeats_run;
   if (!must_write || !is_beside_run_ || settings.is_search) return;

@@ -40,6 +40,14 @@ struct Command {
   bool is_own = false;
 };
 
+/// Whether a folder that the command names is as a recent run has left it.
+struct FolderCheck {
+  uint64_t run = 0;
+  std::string name;
+  uint64_t place = 0;  ///< The same on the hosts that share the folder.
+  bool is_same = false;
+};
+
 /// What the program may read besides its arguments, as digests by name. A host that joins a job,
 /// and a job that resumes a run, must have the same. Without any variable, only files count.
 struct Inputs {
@@ -48,20 +56,22 @@ struct Inputs {
   /// Real digests are odd.
   static constexpr uint32_t kMayDiffer = 0;
   static constexpr uint32_t kAbsent = UINT32_MAX - 1;
+  /// Among `files`, for a folder that is not empty. It is compared by `folder_checks`.
+  static constexpr uint32_t kFolder = 2;
   /// In a module's name among `files`, this follows what is compared, and precedes what is shown.
   static constexpr char kBeforePath = '\t';
   Digests variables;
   Digests files;
   /// Of those `files` whose digest there is only of their size and time: one of all their bytes,
-  /// unless those are too many to read, and one of a sample.
+  /// unless it is too large to read from a network. On a network, one of its inode and times too.
   Digests contents;
-  Digests samples;
-  /// A named run's variables, which a host compares only with those of its own earlier launches.
-  /// Workers get just the outcome, in `EarlierLaunch`.
+  Digests stamps;
+  /// A named run's variables. A host that joins a job compares them only with its own earlier
+  /// launches'. A resume must have those on which the run's first hosts agreed.
   Digests own_variables;
-  /// As a value for --may-differ: the named folders and huge files that stayed as they were until
-  /// this host's last launch of the command was cut short, and have changed since.
-  std::string changed_folders;
+  std::vector<FolderCheck> folder_checks;
+  /// The words of --may-differ.
+  std::vector<std::string> may_differ;
   /// Of what is in the folders that the command names. Jobs write their logs and results there, so
   /// this counts only for late hosts, before a run's first commit.
   uint64_t folders = 0;

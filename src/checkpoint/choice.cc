@@ -38,6 +38,7 @@ void check_may_follow(const wire::Run& run, const Settings& settings) {
   *record.mutable_saved_run() = run;
   if (has_nothing_to_do(record, settings)) return;
   std::string why = why_refused(record, settings);
+  if (why.empty()) why = why_not_taken_up(record, {}, settings);
   *record.mutable_purpose() = purpose_of(settings);
   if (why.empty() && !resumes(settings, run)) why = why_not_to_commit(record);
   if (!why.empty()) throw UsageError(why);

@@ -3,11 +3,13 @@ ea_library(launcher_link
   SOURCES link/checked_json.cc link/command.cc link/folder_checks.cc link/host_resources.cc
           link/job_options.cc link/launcher_link.cc link/reserve.cc link/secret.cc link/starts.cc
           link/checkpoint_requests.cc link/lease_holder.cc link/rollback_mark.cc link/store_folder.cc
-          link/drain_request.cc link/linked_folders.cc
+          link/drain_request.cc link/linked_folders.cc link/file_states.cc
+          link/file_systems.cc link/loaded_code.cc
   DEPENDS ea_checkpoint_format ea_platform ea_status ea_store absl::strings OpenSSL::SSL)
 
 ea_library(launch
-  SOURCES checkpoint_watch.cc code_watch.cc end_verdict.cc local_cluster.cc lost_ledger.cc
+  SOURCES checkpoint_watch.cc code_watch.cc folder_listing.cc folder_watch.cc
+          end_verdict.cc local_cluster.cc lost_ledger.cc
           process.cc supervisor.cc
   DEPENDS ea_checkpoint ea_display ea_launcher_link ea_ledger ea_reopen)
 

@@ -1,12 +1,10 @@
 #include "launcher/code_watch.h"
 
-#include <fmt/format.h>
-#include <sys/stat.h>
+#include <functional>
 
-#include <fstream>
-
-#include "base/hash.h"
+#include "base/threads.h"
 #include "launcher/link/command.h"
+#include "launcher/link/file_states.h"
 
 namespace epocharray {
 namespace {
@@ -14,8 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFiles = 1 << 14;
-/// Of the large files, so much is read in all.
-constexpr uintmax_t kMaxLargeBytes = 256 << 20;
 
 fs::path whole_path(const fs::path& file) {
   std::error_code ignored;
@@ -23,27 +19,12 @@ fs::path whole_path(const fs::path& file) {
 }
 
 /// A link may come to lead to another release, in which only the files beside this one differ.
-std::string state_of(const fs::path& file) {
+std::string state_of(const fs::path& file, bool has_stamp) {
   std::error_code ignored;
   if (!fs::is_regular_file(file, ignored)) return "";
-  return state_of_file(file, kMaxReadBytes) + fs::canonical(file, ignored).string();
-}
-
-/// No write keeps it. But it also changes with a file's mode and links, so it proves no edit.
-std::string stamp_of(const fs::path& file) {
-  struct stat status {};
-  if (stat(file.c_str(), &status) != 0) return "";
-  return fmt::format("{} {} {}", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
-}
-
-std::string checksums_of(const fs::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string piece(kMaxReadBytes, '\0'), checksums;
-  while (file.read(piece.data(), std::ssize(piece)).gcount() > 0) {
-    const auto bytes = std::as_bytes(std::span(piece)).first(size_t(file.gcount()));
-    checksums += fmt::format("{} ", checksum(bytes));
-  }
-  return checksums;
+  return (has_stamp ? std::to_string(fs::file_size(file, ignored))
+                    : state_of_file(file, kMaxReadBytes)) +
+         fs::canonical(file, ignored).string();
 }
 
 }  // namespace
@@ -51,42 +32,54 @@ std::string checksums_of(const fs::path& path) {
 CodeWatch::CodeWatch(const JobOptions& options) {
   for (const std::string& name : options.may_differ) ignore(name);
   if (!options.command.empty()) return;  // Our own commands check their files themselves.
-  std::vector<std::string> files = paths_in(options.program);
+  std::vector<std::string> names = paths_in(options.program);
   if (const fs::path program = find_program(options.program.front()); !is_of_system(program))
-    files.insert(files.begin(), program);
-  for (uintmax_t bytes_left = kMaxLargeBytes; const std::string& file : files) {
-    note(file);
-    note_bytes(whole_path(file), bytes_left);
+    names.insert(names.begin(), program);
+  for (uintmax_t network_bytes_left = kMaxNetworkBytes; const std::string& name : names) {
+    const fs::path path = whole_path(name);
+    std::error_code error;
+    if (fs::file_size(path, error) > kMaxReadBytes && !error && !files_.contains(path)) {
+      files_[path] = {state_of(path, /*has_stamp=*/true), stamp_of(path),
+                      may_read(path, network_bytes_left) ? state_of_bytes(path) : std::nullopt};
+    }
+    note(path);
   }
 }
 
-void CodeWatch::note_bytes(const fs::path& file, uintmax_t& bytes_left) {
-  if (!states_.contains(file) || states_.at(file).empty() || large_files_.contains(file)) return;
-  std::error_code error;
-  const uintmax_t size = fs::file_size(file, error);
-  if (error || size <= kMaxReadBytes || size > bytes_left) return;
-  bytes_left -= size;
-  large_files_[file] = {stamp_of(file), checksums_of(file)};
-}
-
-bool CodeWatch::has_other_bytes(const fs::path& file) const {
-  const auto noted = large_files_.find(file);
-  return noted != large_files_.end() && stamp_of(file) != noted->second.stamp &&
-         checksums_of(file) != noted->second.state;
-}
-
-void CodeWatch::ignore(const fs::path& file) { states_[whole_path(file)].clear(); }
+void CodeWatch::ignore(const fs::path& file) { files_[whole_path(file)] = {}; }
 
 void CodeWatch::note(const fs::path& file) {
   const fs::path path = whole_path(file);
-  if (states_.size() < kMaxFiles && !states_.contains(path)) states_[path] = state_of(path);
+  if (files_.size() < kMaxFiles && !files_.contains(path))
+    files_[path].state = state_of(path, /*has_stamp=*/false);
+}
+
+bool CodeWatch::is_reading() {
+  for (auto& [path, file] : files_) {
+    if (file.reading.valid()) {
+      if (file.reading.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return true;
+      file.has_other_bytes = file.reading.get() != file.bytes;
+    } else if (file.bytes && state_of(path, /*has_stamp=*/true) == file.state &&
+               file.stamp != stamp_of(path)) {
+      file.stamp = stamp_of(path);
+      std::packaged_task<std::optional<std::string>()> read(std::bind_front(state_of_bytes, path));
+      file.reading = read.get_future();
+      const NoSignals no_signals;
+      start_thread([read = std::move(read)]() mutable { read(); }).detach();
+      return true;
+    }
+    if (file.has_other_bytes) break;  // It may keep changing.
+  }
+  return false;
 }
 
 std::optional<fs::path> CodeWatch::find_changed() const {
-  for (const auto& [path, before] : states_) {
-    if (before.empty()) continue;
-    const std::string now = state_of(path);
-    if (!now.empty() && (now != before || has_other_bytes(path))) return path;
+  for (const auto& [path, file] : files_) {
+    const bool has_stamp = !file.stamp.empty();
+    const std::string now = file.state.empty() ? "" : state_of(path, has_stamp);
+    if (now.empty()) continue;
+    if (now != file.state || file.has_other_bytes || (has_stamp && stamp_of(path) != file.stamp))
+      return path;
   }
   return std::nullopt;
 }

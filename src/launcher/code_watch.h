@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <map>
 #include <optional>
 
@@ -18,20 +19,22 @@ class CodeWatch {
   void note(const std::filesystem::path& file);
   /// For a file that turns out to be no input of the job.
   void ignore(const std::filesystem::path& file);
-  /// A file that still exists, and is not as it was.
+  /// Has a thread read the large files that have a new stamp. Call it until it returns false, and
+  /// then `find_changed`.
+  bool is_reading();
+  /// A file that still exists, and is not known to be as it was.
   std::optional<std::filesystem::path> find_changed() const;
 
  private:
-  std::map<std::filesystem::path, std::string> states_;  ///< Empty if the file is not compared.
-  /// Of the large files that the command names, as far as they are read.
-  struct Bytes {
-    std::string stamp;  ///< While it is the same, the file is not read again.
-    std::string state;
+  struct File {
+    std::string state;  ///< Empty if the file is not compared.
+    // The rest is for a large file that the command names.
+    std::string stamp;                 ///< With which it was last looked at.
+    std::optional<std::string> bytes;  ///< Nothing if it is too large to read.
+    bool has_other_bytes = false;
+    std::future<std::optional<std::string>> reading;
   };
-  std::map<std::filesystem::path, Bytes> large_files_;
-
-  void note_bytes(const std::filesystem::path& file, uintmax_t& bytes_left);
-  bool has_other_bytes(const std::filesystem::path& file) const;
+  std::map<std::filesystem::path, File> files_;
 };
 
 }  // namespace epocharray

@@ -189,8 +189,6 @@ void Supervisor::prepare_replay() {
 
 void Supervisor::record(const Outcome& outcome) const {
   const Settings& worker = workers_.front().settings;
-  if (outcome.exit_code != 0 && has_taken_part_)
-    note_input_folders(folder_, worker, options_.program, folders_at_start_);
   if (outcome.exit_code != 0) return;
   note_success(folder_, worker, job_end_ ? job_end_->barrier.generation : 0);
   if (!worker.command.is_own || !worker.command.name.empty()) checkpoints_.mark_success();
@@ -225,6 +223,10 @@ Task<> Supervisor::keep_running(Worker& worker) {
   while (!worker.dismissed && !failure_ && !is_drained_) {
     if (is_suspended_) {
       co_await changed_.wait();
+      continue;
+    }
+    if (worker.has_run && code_.is_reading()) {
+      co_await sleep(loop_, kRestartDelay);
       continue;
     }
     keep_out_if_code_changed(worker);
@@ -286,6 +288,7 @@ void Supervisor::start(Worker& worker) {
   check_folder_();
   if (refresh_) refresh_(worker.settings);
   worker.heard = {};
+  worker.settings.inputs.folder_checks = folders_.checks();
   worker.settings.ended_processes.clear();
   for (const LeaseHolder& holder : worker.lease_holders) {
     if (holder.has_ended()) worker.settings.ended_processes.push_back(holder.process);
@@ -341,6 +344,9 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::output:
       code_.ignore(report->text);
       break;
+    case Report::Kind::run:
+      folders_.keep_note_of(strtoull(report->text.c_str(), nullptr, 10));
+      break;
     case Report::Kind::lease_holder:
       if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();
       worker.lease_holders.push_back(LeaseHolder::parse(report->text));
@@ -348,7 +354,6 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::running:
       for (Worker& each : workers_)
         each.settings.job_began_at = strtoull(report->text.c_str(), nullptr, 10);
-      if (!std::exchange(has_taken_part_, true)) forget_input_folders(folder_, worker.settings);
       caught_up_();
       break;
     case Report::Kind::saved_phase:

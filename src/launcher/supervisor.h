@@ -6,7 +6,7 @@
 #include "launcher/checkpoint_watch.h"
 #include "launcher/code_watch.h"
 #include "launcher/end_verdict.h"
-#include "launcher/link/command.h"
+#include "launcher/folder_watch.h"
 #include "launcher/link/job_options.h"
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/lease_holder.h"
@@ -202,11 +202,10 @@ class Supervisor {
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
   CodeWatch code_{options_};
-  const Inputs::Digests folders_at_start_ = unread_inputs_of(options_.program);
+  FolderWatch folders_{options_, folder_};
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;
-  bool has_taken_part_ = false;  // A worker has been in a generation that works.
   bool job_left_ = false;
   bool is_drained_ = false;
   std::optional<Time> last_seen_running_;

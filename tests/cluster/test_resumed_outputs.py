@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from harness import BUILD
+from test_same_inputs import abandoning
 from test_snapshots import particles, write_gadget
 from test_stale_output import CLUSTER, HOLDING, Hold
 
@@ -37,7 +38,7 @@ def search(start, folder):
 
 
 @pytest.mark.parametrize("output, moved, refusal", [
-    ("out.npy", "archived.npy", "it is gone: put it back"), ("in_knn.npy", "in_knn.npy", "now matches in_knn.npy too")],
+    ("out.npy", "archived.npy", "it is gone: put it back"), ("in_knn.npy", "in_knn2.npy", "now matches in_knn2.npy too")],
     ids=["moved away", "within the wildcard"])
 def test_a_finished_output_does_not_stop_a_replacement(search, folder, output, moved, refusal):
     """Only a new job looks at it, also after one that was killed."""
@@ -242,3 +243,96 @@ def test_a_program_that_edits_its_output_is_resumed_once_that_is_declared(write_
     refused = write_twice("edits", "--resume", EPOCHARRAY_CHANGED_OUTPUTS="far*")
     assert refused.wait() != 0 and "EPOCHARRAY_CHANGED_OUTPUTS=near.npy" in refused.cause
     write_twice("edits", "--resume", EPOCHARRAY_CHANGED_OUTPUTS="far*:near*").succeeds()
+
+
+EXPORTS_IN_A_LOOP = """
+import os, sys, time
+import epocharray as ea
+
+job = ea.join()
+x = job.array("x", 1000, "i8")
+
+def step(number):
+    job.phase("fill", lambda phase: phase.for_each(x, lambda rows: x.__setitem__(rows, number)))
+    ea.export(x, sys.argv[1].format(number))
+    while job.phase("hold", lambda p: p.max("on", int(os.path.exists(f"hold-{number}"))))["on"]:
+        print("holding", number, flush=True)
+        time.sleep(0.05)
+    return number + 1
+
+if sys.argv[2] == "loop":
+    job.loop("steps", step(0), lambda number: number < 4, step)
+else:
+    step(step(step(step(0))))
+"""
+
+
+@pytest.fixture
+def export_steps(start, folder):
+    def run(name, *options, store="store", style="loop", until=None, **variables):
+        if until:
+            (folder / f"hold-{until}").touch()
+        job = start("run", "--dir", store, "--workers", 2, "--threads", 1, "--cache", "16MiB",
+                    "--run", "r", *options, "--", sys.executable, "-c", EXPORTS_IN_A_LOOP, name,
+                    style, env={"PYTHONPATH": str(BUILD / "python"), **variables})
+        if until:
+            job.wait_for_output(f"holding {until}")
+            job.process.send_signal(signal.SIGUSR1 if until == 1 else signal.SIGKILL)
+            job.wait(60)
+            (folder / f"hold-{until}").unlink()
+        return job
+    return run
+
+
+@pytest.mark.parametrize("remedy", ["put back", "move away", "declare"])
+def test_a_resume_checks_the_outputs_of_a_loops_earlier_steps(export_steps, folder, remedy):
+    export_steps("out-{}.npy", until=3)
+    flip_a_bit(folder / "out-1.npy", 500)
+    refused = export_steps("out-{}.npy")
+    assert refused.wait() != 0 and "EPOCHARRAY_CHANGED_OUTPUTS=out-1.npy" in refused.cause
+    if remedy == "put back":
+        flip_a_bit(folder / "out-1.npy", 500)
+    elif remedy == "move away":
+        (folder / "out-1.npy").unlink()
+    export_steps("out-{}.npy", EPOCHARRAY_CHANGED_OUTPUTS="out-1*" * (remedy == "declare")).succeeds()
+
+
+@pytest.mark.parametrize("style", ["loop", "plain"])
+def test_a_checkpoint_takes_its_runs_later_file_of_one_name_and_no_other(export_steps, folder, style):
+    def run(*options, **keywords):
+        return export_steps("latest.npy", "--checkpoint", "saved", *options, style=style, **keywords)
+
+    run(until=1)
+    run(until=3)
+    flip_a_bit(folder / "latest.npy", 500)
+    refused = run(*abandoning(run(store="new")), store="new")
+    assert refused.wait() != 0 and "has other contents" in refused.cause
+    flip_a_bit(folder / "latest.npy", 500)
+    run(store="new").succeeds()
+    assert np.load(folder / "latest.npy")[0] == 3
+
+
+def test_a_resumed_simulation_checks_its_snapshots(start, folder):
+    options = "--dir", "store", "--workers", 1, "--threads", 1, "--cache", "16MiB"
+    command = "nbody", "x", "--dt", 1e-4, "--softening", 0.1, "--snapshot-every", 1, "-o", "out.npy"
+    start("generate", "plummer", "-n", 100, "--array", "x", *options).succeeds()
+    start(*command, "--steps", 3, *options).succeeds()
+    flip_a_bit(first := min(folder.glob("out?*.npy")), 500)
+    refused = start(*command, "--steps", 4, "--resume", *options)
+    assert refused.wait() != 0 and first.name in refused.cause
+    flip_a_bit(first, 500)
+    start(*command, "--steps", 4, "--resume", *options).succeeds()
+
+
+def test_a_resume_leaves_only_its_own_output_out_of_a_wildcard(start, folder):
+    for part in range(2):
+        np.save(folder / f"stars{part}.npy", np.random.default_rng(part).random((50, 3)))
+    command = ("nbody", "stars*.npy", "--dt", 0.01, "--softening", 0.1, "--workers", 2,
+               "--threads", 1, "--cache", "16MiB", "--dir", "store")
+    start(*command, "--steps", 2, "-o", "stars_end.npy").succeeds()
+    shutil.copy(folder / "stars0.npy", folder / "stars2.npy")
+    refused = start(*command, "--steps", 4, "-o", "later.npy", "--resume")
+    assert refused.wait() != 0 and "now matches stars2.npy" in refused.cause
+    (folder / "stars2.npy").unlink()
+    start(*command, "--steps", 4, "-o", "later.npy", "--resume").succeeds()
+    assert len(np.load(folder / "later.npy")) == 100

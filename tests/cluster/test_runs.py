@@ -404,7 +404,7 @@ def test_a_resume_that_was_stopped_after_the_last_barrier_is_resumed_again(run, 
 def test_a_resume_is_held_to_the_inputs_of_its_run(run, stop_at, folder, name, monkeypatch):
     for file in "input", "old.out":
         (folder / file).write_text("1")
-    program = *steps()[1:], "--in=input", "new.out", "--output", "old.out", "."
+    program = *steps()[1:], "--in=input", "new.out", "--output", "old.out"
     stop_at("hold", "--", *program)
     for file in "new.out", "old.out", name:
         with (folder / file).open("a") as changed:
@@ -961,7 +961,8 @@ def test_a_named_run_is_resumed_with_its_arguments_and_files(run, stop_at, start
     refused = run(*resume)
     assert refused.wait(60) != 0 and "--may-differ 'steps.py'" in refused.cause
     (folder / "steps.py").write_text(STEPS)
-    assert answers(start("run", "--dir", "store", *resume, env=ENV | {"JOB_ID": "2"})) == {6}
+    assert answers(start("run", "--dir", "store", "--may-differ", "JOB_ID", *resume,
+                         env=ENV | {"JOB_ID": "2"})) == {6}
 
 
 def do_nothing(*launchers):

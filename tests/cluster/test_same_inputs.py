@@ -74,6 +74,11 @@ def advice_of(refused):
     return "--may-differ", re.search(r"--may-differ '(.*?)'", refused.cause)[1]
 
 
+def abandoning(refused):
+    assert refused.wait(60) != 0
+    return re.search(r"--abandon-store \d+", refused.cause)[0].split()
+
+
 def finish(folder, *jobs, answer=2):
     (folder / "hold").unlink(missing_ok=True)
     assert all(f"answer {answer} {answer}" in job.succeeds(90).stdout for job in jobs)
@@ -132,7 +137,7 @@ def test_a_resume_compares_the_programs_modules(run, write, folder):
     finish(folder, run("--resume-changed", *PROGRAM))
 
 
-def test_a_resume_compares_the_named_folders_that_the_run_has_left_alone(run, write, folder):
+def test_a_resume_compares_the_named_folders_that_were_not_empty(run, write, folder):
     write("each_turn = lambda: open('logs/first', 'a').write('more')")
     words = *PROGRAM, "parts", "logs", "results"
     for name in words[-3:]:
@@ -143,8 +148,8 @@ def test_a_resume_compares_the_named_folders_that_the_run_has_left_alone(run, wr
     for name in words[-3:]:
         (folder / name / "second").touch()
     for _ in range(2):
-        assert advice_of(run("--resume", *words))[1] == "parts"
-    stop(run("--resume", "--may-differ", "parts", *words))
+        assert advice_of(run("--resume", *words))[1] == "logs,parts"
+    stop(run("--resume", "--may-differ", "logs,parts", *words))
     finish(folder, run("--resume", *words))
 
 
@@ -224,8 +229,7 @@ def test_hosts_start_together_only_with_copies_of_the_same_files(
     jobs = list(hosts.launch_all(*OPTIONS, *patience, *words, env=ENV).values())
     if stale:
         # Whichever host opens the job, the two versions don't both get in.
-        # If the stale one opens it alone, it has not learnt that the huge copies' times differ.
-        advice = re.compile(f"--may-differ '(home/huge,)?home/{stale}(,home/huge)?'")
+        advice = re.compile(f"--may-differ 'home/{stale}'")
         wait_until(lambda: any(advice.search(job.stderr) for job in jobs), "a refusal", 120)
         assert not all("holding" in job.stdout for job in jobs[1:])
     else:
@@ -335,7 +339,6 @@ def test_a_jobs_own_snapshots_keep_no_stopped_host_out(make_hosts, write, folder
 def test_huge_copies_of_different_times_are_still_compared(
     make_hosts, write, folder, monkeypatch, change, keeps_time
 ):
-    """The first byte is in the sample. Only each host's own note tells of a change in the other."""
     for host in range(2):
         write(name=f"home-{host}/adds.py")
         (folder / f"home-{host}/hold").touch()
@@ -386,10 +389,11 @@ def test_a_restart_compares_large_inputs_and_packages(run, write, folder, name, 
     finish(folder, job)
 
 
-def test_a_resume_takes_an_upgraded_package(run, write, folder):
+def test_a_resume_takes_an_upgraded_package_only_if_that_is_asked_for(run, write, folder):
     (folder / "site-packages").mkdir()
     (folder / "site-packages/model.py").write_text("STEP = 1")
     write("sys.path.append('site-packages'); from model import STEP")
     stop(run(*PROGRAM))
     (folder / "site-packages/model.py").write_text("STEP = 1  # Newer.")
-    finish(folder, run("--resume", *PROGRAM))
+    assert advice_of(run("--resume", *PROGRAM))[1].endswith("site-packages/model.py")
+    finish(folder, run("--resume-changed", *PROGRAM))

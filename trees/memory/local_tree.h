@@ -15,6 +15,11 @@ namespace epocharray::trees {
 /// One object can build many trees in turn, and then reuses its memory. Not thread-safe.
 class LocalTree {
  public:
+  /// Raise it with any change of the order in which `build` gives the points. A run that may have
+  /// to sort lost buckets again declares it, so no resume mixes two orders. Version 0.3 and older
+  /// declared none, and have the order 1.
+  static constexpr int kOrderVersion = 1;
+
   /// The workspace of `build`, in words for each point.
   static constexpr std::size_t kWorkspaceWords = 2;
   static constexpr std::size_t kWorkspaceBytes = kWorkspaceWords * sizeof(std::uint64_t);

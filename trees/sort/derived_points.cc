@@ -46,6 +46,7 @@ void sort_again(Job& job, const Tree& tree, const Runs& runs, std::uint64_t buck
 
 std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, const Runs& runs,
                                                    const std::function<void()>& build) {
+  job.parameter("version of the bucket sort", LocalTree::kOrderVersion);
   const auto own = std::make_shared<Tree>(tree);
   own->points = tree.points.with_states(tree.points.states());  // No step locks this handle.
   Recipe recipe{

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/reduce.h"
 #include "base/run_list.h"
 #include "cluster/collectives/save_poll.h"
+#include "cluster/metadata/metadata.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
@@ -25,7 +27,14 @@ void reduce_each(wire::Reduction::Kind kind, Values& into, const Values& other) 
 using epocharray::combine;
 
 void combine(const wire::Parameter& one, const wire::Parameter& other) {
-  if (one.value() == other.value()) return;
+  // Two workers may have run the item that names an output, and seen other stamps.
+  if (one.value() == other.value() || one.name().starts_with(kOfOutput)) return;
+  if (one.name().starts_with(kOfCode)) {
+    throw UsageError(fmt::format(
+        "the workers have loaded different versions of {0}. Give all hosts the same. If the "
+        "difference has no bearing on the answer, add --may-differ '{0}'",
+        one.name().substr(std::strlen(kOfCode))));
+  }
   throw UsageError(fmt::format("parameter '{}' is {} on one worker, but {} on another", one.name(),
                                one.value(), other.value()));
 }

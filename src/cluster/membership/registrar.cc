@@ -170,6 +170,10 @@ Task<> Registrar::try_finishing() {
   leave_out_other_builds(joining);
   if (std::string why = describe_odd_builds(joining); !why.empty())
     co_return co_await turn_all_away(joining, std::move(why));
+  if (std::string why = why_not_taken_up(ledger_.record(), joining, settings); !why.empty()) {
+    if (!is_complete) throw UsageError(why);  // The silent job may yet come back.
+    co_return co_await turn_all_away(joining, std::move(why));
+  }
   if (const size_t missing = count_missing_workers(ledger_.record(), joining, settings);
       missing > 0 && !continues_job(ledger_.record(), registrations, settings)) {
     context_.log(LogLevel::warning,

@@ -220,7 +220,11 @@ void Metadata::apply_for_run(const wire::Delta& delta) {
     between_phases_.clear();
   }
   for (const wire::Parameter& each : delta.outcome().parameters()) {
-    parameters_.emplace(each.name(), each.value());
+    if (each.name() != kOfCode) {
+      parameters_[each.name()] = each.value();
+    } else {
+      std::erase_if(parameters_, [](const auto& old) { return old.first.starts_with(kOfCode); });
+    }
   }
   if (delta.has_changed_run()) run_ = delta.changed_run();
   run_.set_id(delta.run());
@@ -270,6 +274,15 @@ size_t Metadata::bytes_saved_by(uint64_t run) const {
 const std::string* Metadata::parameter_of(uint64_t run, const std::string& name) const {
   const auto found = parameters_.find(name);
   return run == run_.id() && found != parameters_.end() ? &found->second : nullptr;
+}
+
+std::map<std::string, std::string> Metadata::parameters_under(uint64_t run,
+                                                              const std::string& prefix) const {
+  std::map<std::string, std::string> found;
+  for (const auto& [name, value] : parameters_) {
+    if (run == run_.id() && name.starts_with(prefix)) found[name.substr(prefix.size())] = value;
+  }
+  return found;
 }
 
 const Catalogue* Metadata::catalogue_changed_before(uint64_t ordinal) const {

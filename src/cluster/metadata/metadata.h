@@ -11,6 +11,11 @@
 
 namespace epocharray {
 
+/// The names of the parameters that the library declares begin with one of these. The first, alone,
+/// has a commit forget all code that was saved before.
+constexpr char kOfCode[] = "\tcode ";
+constexpr char kOfOutput[] = "\toutput ";
+
 /// The calls that read encoded bytes or deltas throw Malformed.
 class Metadata {
  public:
@@ -54,6 +59,9 @@ class Metadata {
   wire::Outcome saved_phase(uint64_t ordinal) const { return phases_.at(ordinal); }
   /// The value that the run has saved (Job::parameter), or null.
   const std::string* parameter_of(uint64_t run, const std::string& name) const;
+  /// Those whose names begin with `prefix`, by the rest of their names.
+  std::map<std::string, std::string> parameters_under(uint64_t run,
+                                                      const std::string& prefix) const;
   /// The edits with which a program that calls `sync` itself began the run.
   std::vector<wire::Edit> setup_saved_by(uint64_t run) const {
     return run == run_.id() ? setup_ : std::vector<wire::Edit>();

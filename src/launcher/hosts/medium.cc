@@ -21,19 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 using enum Medium::Kind;
 
-/// By the numbers that statfs gives. ZFS does not show its devices.
-const std::pair<uint32_t, Medium> kFileSystems[] = {
-    {0x01021994, {memory, "tmpfs"}},         {0x858458F6, {memory, "ramfs"}},
-    {0x65735546, {may_be_shared, "FUSE"}},   {0x01021997, {may_be_shared, "9p"}},
-    {0x786F4256, {may_be_shared, "vboxsf"}}, {0x2FC12FC1, {may_be_shared, "ZFS"}},
-    {0x00006969, {file_server, "NFS"}},      {0x0BD00BD0, {file_server, "Lustre"}},
-    {0x47504653, {file_server, "GPFS"}},     {0x19830326, {file_server, "BeeGFS"}},
-    {0x00C36400, {file_server, "Ceph"}},     {0xFF534D42, {file_server, "CIFS"}},
-    {0xFE534D42, {file_server, "SMB"}},      {0x5346414F, {file_server, "AFS"}},
-    {0x6B414653, {file_server, "AFS"}},      {0xAAD7AAEA, {file_server, "PanFS"}},
-    {0x01161970, {file_server, "GFS2"}},     {0x7461636F, {file_server, "OCFS2"}},
-    {0x20030528, {file_server, "OrangeFS"}}, {0x18031977, {file_server, "WekaFS"}}};
-
 /// By how the kernel's name for a block device begins.
 const std::pair<const char*, Medium> kDrivers[] = {
     {"ram", {memory, "a RAM disk"}},   {"zram", {memory, "zram"}},
@@ -146,9 +133,7 @@ std::vector<Medium> media_of(const fs::path& path) {
   struct statfs system {};
   struct stat status {};
   if (statfs(path.c_str(), &system) != 0 || stat(path.c_str(), &status) != 0) return {};
-  for (const auto& [type, medium] : kFileSystems) {
-    if (uint32_t(system.f_type) == type) return {medium};
-  }
+  if (const auto medium = medium_of_type(uint32_t(system.f_type))) return {*medium};
   return uint32_t(system.f_type) == BTRFS_SUPER_MAGIC ? media_of_btrfs(path)
                                                       : media_of_number(status.st_dev);
 }

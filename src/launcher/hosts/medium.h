@@ -7,19 +7,9 @@
 #include <vector>
 
 #include "base/settings.h"
+#include "launcher/link/file_systems.h"
 
 namespace epocharray {
-
-/// Any medium but a disk of the host's own. A virtual machine's disk looks like one of those.
-struct Medium {
-  enum class Kind {
-    may_be_shared,  ///< Its server may hold other hosts' disks too.
-    file_server,
-    memory,
-  };
-  Kind kind;
-  std::string name;  ///< Such as "iSCSI (sdb)".
-};
 
 /// Those beneath the file system of `path`. Empty if it has only the host's own disks.
 std::vector<Medium> media_of(const std::filesystem::path& path);

@@ -5,19 +5,17 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
-#include <openssl/sha.h>
 #include <unistd.h>
 
-#include <array>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <map>
 #include <set>
 #include <span>
 
-#include "base/hash.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/file_states.h"
+#include "launcher/link/file_systems.h"
 
 namespace epocharray {
 namespace {
@@ -26,15 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxShownBytes = 300;
 constexpr size_t kMaxNameBytes = 100;
-/// In place of kMaxReadBytes, for a program, which is often built again, or copied to each host.
-constexpr uintmax_t kMaxProgramBytes = 128 << 20;
-/// Of the larger files that a command names, so much is read in all, so that a copy with another
-/// time is known for the same. Every launcher reads them, so there must be a bound.
-constexpr uintmax_t kMaxContentBytes = 256 << 20;
-constexpr uintmax_t kPieceBytes = 1 << 20;
-constexpr uintmax_t kSampledPieces = 16;
-/// Of the large files among "more-files". The others have only their sizes in the sample.
-constexpr size_t kMaxSampledOfRest = 16;
 /// Beyond these numbers, the rest count as one.
 constexpr size_t kMaxVariables = 512;
 constexpr size_t kMaxFiles = 64;
@@ -99,17 +88,7 @@ std::string printable(std::string text) {
 uint64_t digest_of(std::span<const std::string> words) {
   std::string text;
   for (const std::string& word : words) text += word + '\0';
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> bytes{};
-  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), bytes.data());
-  uint64_t digest = 0;
-  std::memcpy(&digest, bytes.data(), sizeof digest);
-  return digest;
-}
-
-/// The name under which an input is shown, and is given to --may-differ.
-std::string name_of_input(std::string text) {
-  std::ranges::replace(text, ',', '?');
-  return printable(text.substr(text.size() - std::min(text.size(), kMaxNameBytes)));
+  return digest_of_text(text);
 }
 
 /// The names of inputs, and texts that change when they do.
@@ -128,30 +107,12 @@ States at_most(size_t limit, States states, const std::string& rest) {
   return states;
 }
 
-std::string size_and_time(const fs::path& file) {
-  std::error_code error;
-  return fmt::format("{} {}", fs::file_size(file, error),
-                     fs::last_write_time(file, error).time_since_epoch().count());
-}
-
 uintmax_t max_read_bytes_of(const fs::path& file) {
   return access(file.c_str(), X_OK) == 0 ? kMaxProgramBytes : kMaxReadBytes;
 }
 
 std::string state_of_input(const fs::path& file) {
   return state_of_file(file, max_read_bytes_of(file));
-}
-
-/// Of a piece in every `stride` bytes. Nothing if the file can't be read.
-std::optional<std::string> state_of_pieces(const fs::path& path, uintmax_t size, uintmax_t stride) {
-  std::ifstream file(path, std::ios::binary);
-  std::string piece, state = std::to_string(size);
-  for (uintmax_t offset = 0; offset < size; offset += stride) {
-    piece.resize(std::min(kPieceBytes, size - offset));
-    if (!file.seekg(std::streamoff(offset)).read(piece.data(), std::ssize(piece))) return {};
-    state += fmt::format(" {}", checksum(std::as_bytes(std::span(piece))));
-  }
-  return state;
 }
 
 /// The environment, as changed by a wrapper `env NAME=VALUE`, and the working folder as PWD.
@@ -202,39 +163,29 @@ bool is_large(const fs::path& file) {
   return fs::file_size(file, error) > max_read_bytes_of(file) && !error;
 }
 
-/// Notes the bytes of the `files` that count as the input `name`, if one of them is large.
+/// Notes the bytes and the stamps of the `files` that count as the input `name`, if one is large.
 void add_bytes(const std::string& name, const std::set<fs::path>& files, uintmax_t& bytes_left,
                Inputs& inputs) {
   if (!inputs.files.contains(name) || std::ranges::none_of(files, is_large)) return;
-  std::string content, sample;
+  std::string contents, stamps;
   bool is_whole = true;
-  size_t sampled = 0;
   for (const fs::path& file : files) {
+    std::optional<std::string> bytes;
     if (!is_large(file)) {
-      const std::string state = state_of_input(file);
-      content += state;
-      sample += state;
-      continue;
+      bytes = state_of_input(file);
+    } else if (may_read(file, bytes_left)) {
+      bytes = state_of_bytes(file);
     }
-    std::error_code ignored;
-    const uintmax_t size = fs::file_size(file, ignored);
-    is_whole = is_whole && size <= bytes_left;
-    if (is_whole) bytes_left -= size;
-    const auto all = is_whole ? state_of_pieces(file, size, kPieceBytes) : "";
-    const auto some =
-        sampled++ < kMaxSampledOfRest
-            ? state_of_pieces(file, size, std::max(size / kSampledPieces, kPieceBytes))
-            : std::to_string(size);
-    if (!all || !some) return;
-    content += *all;
-    sample += *some;
+    is_whole = is_whole && bytes;
+    contents += bytes.value_or("");
+    stamps += !bytes || (is_large(file) && is_on_network(file)) ? stamp_of(file) : *bytes;
   }
-  if (is_whole) inputs.contents[name] = digest_of_input(content);
-  inputs.samples[name] = digest_of_input(sample);
+  if (is_whole) inputs.contents[name] = digest_of_input(contents);
+  if (stamps != contents || !is_whole) inputs.stamps[name] = digest_of_input(stamps);
 }
 
 void add_bytes_of_large_files(const JobOptions& options, Inputs& inputs) {
-  uintmax_t bytes_left = kMaxContentBytes;
+  uintmax_t bytes_left = kMaxNetworkBytes;
   const std::string& program = options.program.front();
   add_bytes(name_of_input(program), {find_program(program)}, bytes_left, inputs);
   std::set<fs::path> rest;
@@ -269,7 +220,11 @@ Inputs::Digests folders_named_by(const std::vector<std::string>& words) {
 
 Inputs inputs_of_program(const JobOptions& options, const std::string& host) {
   Inputs inputs;
-  for (const auto& [name, digest] : folders_named_by(options.program)) inputs.folders += digest;
+  for (const auto& [name, digest] : folders_named_by(options.program)) {
+    inputs.folders += digest;
+    // An empty folder is waiting for output.
+    if (digest != Inputs::kAbsent) inputs.files[name] = Inputs::kFolder;
+  }
   const bool is_named = !options.worker.command.name.empty();
   for (const auto& [name, value] : variables_of(options)) {
     const bool is_dir = !value.empty() && value == options.folder;
@@ -306,13 +261,9 @@ std::string shown(std::span<const std::string> words) {
 
 }  // namespace
 
-std::string state_of_file(const fs::path& file, uintmax_t max_read_bytes) {
-  std::error_code error;
-  const uintmax_t size = fs::file_size(file, error);
-  if (size > max_read_bytes) return size_and_time(file);
-  std::string bytes(size, '\0');
-  std::ifstream(file, std::ios::binary).read(bytes.data(), std::streamsize(size));
-  return short_digest(bytes);
+std::string name_of_input(std::string text) {
+  std::ranges::replace(text, ',', '?');
+  return printable(text.substr(text.size() - std::min(text.size(), kMaxNameBytes)));
 }
 
 std::vector<std::string> paths_in(const std::vector<std::string>& words) {
@@ -344,26 +295,6 @@ fs::path find_program(const std::string& name) {
     if (access(file.c_str(), X_OK) == 0) return file;
   }
   return name;
-}
-
-Inputs::Digests unread_inputs_of(const std::vector<std::string>& words) {
-  Inputs::Digests inputs = folders_named_by(words);
-  if (words.empty()) return inputs;
-  // In the order of `add_bytes_of_large_files`.
-  uintmax_t bytes_left = kMaxContentBytes;
-  const auto is_read = [&](const fs::path& file) {
-    std::error_code ignored;
-    const uintmax_t size = is_large(file) ? fs::file_size(file, ignored) : 0;
-    if (size > bytes_left) return false;
-    bytes_left -= size;
-    return true;
-  };
-  is_read(find_program(words.front()));
-  for (const std::string& path : files_named_by(words)) {
-    if (!is_read(path) && inputs.size() < 2 * kMaxFiles)
-      inputs[name_of_input(path)] = digest_of_input(size_and_time(path));
-  }
-  return inputs;
 }
 
 Command describe_command(const JobOptions& options) {
@@ -405,6 +336,8 @@ Inputs describe_inputs(const JobOptions& options, const std::string& host) {
       inputs.own_variables[name_of_input(name)] = Inputs::kMayDiffer;
     inputs.files.erase(name_of_input(name));
   }
+  inputs.may_differ = options.may_differ;
+  const KeptStates kept(fs::path(options.folder) / (options.is_on_several_hosts ? host : ""));
   add_bytes_of_large_files(options, inputs);
   return inputs;
 }

@@ -7,10 +7,8 @@
 
 namespace epocharray {
 
-/// A file up to this size is compared by its bytes, and a larger one by its size and time.
-constexpr uintmax_t kMaxReadBytes = 1 << 20;
-/// A text that changes when the file does.
-std::string state_of_file(const std::filesystem::path& file, uintmax_t max_read_bytes);
+/// The name under which an input is shown, and is given to --may-differ.
+std::string name_of_input(std::string text);
 
 /// The arguments that may name an input. An option's value is the next word, or follows `=`, as in
 /// `--in=FILE` and `in=FILE`.
@@ -20,11 +18,6 @@ std::vector<std::string> paths_in(const std::vector<std::string>& words);
 bool is_of_system(const std::filesystem::path& file);
 /// The file that the PATH leads to.
 std::filesystem::path find_program(const std::string& name);
-
-/// For each folder that the arguments name, a digest of its files' names, sizes and times, and for
-/// each file that is too large to read beside the others, of its size and time. Those may be this
-/// host's own.
-Inputs::Digests unread_inputs_of(const std::vector<std::string>& words);
 
 Command describe_command(const JobOptions& options);
 

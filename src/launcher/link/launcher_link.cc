@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <link.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -14,7 +13,6 @@
 #include <csignal>
 #include <mutex>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -24,6 +22,7 @@
 #include "launcher/link/command.h"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/lease_holder.h"
+#include "launcher/link/loaded_code.h"
 #include "launcher/link/store_folder.h"
 #include "storage/store/files.h"
 
@@ -38,8 +37,9 @@ struct nlohmann::adl_serializer<std::chrono::milliseconds> {
 namespace epocharray {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, digest, name, resume_digest, is_own)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, contents, samples, changed_folders,
-                                   folders, left_behind, previous_job)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FolderCheck, run, name, place, is_same)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, variables, files, contents, stamps, own_variables,
+                                   folder_checks, may_differ, folders, left_behind, previous_job)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate, other_variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastBarrier, generation, ranks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobEnd, barrier, hosts)
@@ -65,11 +65,11 @@ constexpr const char* kSettingsVariable = "EPOCHARRAY_SETTINGS";
 constexpr const char* kCommandVariable = "EPOCHARRAY_COMMAND";
 constexpr const char* kSecretVariable = "EPOCHARRAY_SECRET";
 /// By Report::Kind. A constant, since reports are sent while exit() destroys static objects.
-constexpr std::array kReportKinds{"code",    "output",      "joining",       "lease_holder",
-                                  "running", "saved_phase", "keeps_syncing", "failure",
-                                  "result",  "no_ledger",   "leaving",       "job_end",
-                                  "left",    "retired",     "drained",       "nothing_to_do",
-                                  "rerun",   "exit",        "checkpoint",    "update"};
+constexpr std::array kReportKinds{
+    "code",        "output",        "run",     "joining", "lease_holder",  "running",
+    "saved_phase", "keeps_syncing", "failure", "result",  "no_ledger",     "leaving",
+    "job_end",     "left",          "retired", "drained", "nothing_to_do", "rerun",
+    "exit",        "checkpoint",    "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{"/data_folder", "/ledger_folder", "/checkpoint/folder",
@@ -89,6 +89,7 @@ Settings settings_in(const char* text) {
 }
 
 Modules g_modules;  // It is complete before the process joins.
+std::atomic<bool> g_has_joined = false;
 std::atomic<bool> g_has_left = false;
 std::atomic<bool> g_is_success_denied = false;
 
@@ -123,28 +124,6 @@ void die_when_unheard() {
     while (poll(&closed, 1, -1) < 0) continue;
     if ((closed.revents & POLLERR) != 0) kill(getpid(), SIGKILL);
   }).detach();
-}
-
-/// The program and its libraries, as far as they are news.
-void report_own_code() {
-  static auto& reported = *new std::set<std::string>;  // It is also used while exit() runs.
-  static uint64_t loads_seen = 0;
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
-  std::vector<std::string> files;
-  const auto add = [](dl_phdr_info* library, size_t, void* list) {
-    auto& names = *static_cast<std::vector<std::string>*>(list);
-    if (names.empty() && std::exchange(loads_seen, library->dlpi_adds) == library->dlpi_adds)
-      return 1;
-    names.emplace_back(library->dlpi_name);
-    return 0;
-  };
-  dl_iterate_phdr(add, &files);
-  for (std::string& file : files) {
-    if (std::error_code ignored; file.empty())
-      file = std::filesystem::read_symlink("/proc/self/exe", ignored);
-    if (!is_of_system(file) && reported.insert(file).second) report_code(file);
-  }
 }
 
 [[noreturn]] void exit_after(Report::Kind kind) {
@@ -224,16 +203,19 @@ void report_output(const std::string& file) {
 }
 
 void report_code(const std::string& file, const std::string& module_name) {
-  if (!module_name.empty()) g_modules[module_name] = file;
+  if (!module_name.empty() && !g_has_joined) g_modules[module_name] = file;
   std::error_code ignored;
   send({Report::Kind::code, std::filesystem::absolute(file, ignored)});
 }
 
+void report_run(uint64_t run) { send({Report::Kind::run, std::to_string(run)}); }
+
 void report_joining() {
   if (g_has_left) throw UsageError(kJoinedTwice);
+  g_has_joined = true;
   g_is_success_denied = false;
   if (!has_launcher()) return;
-  report_own_code();
+  note_libraries();
   if (!send({Report::Kind::joining, std::to_string(getpid())})) {
     if (errno == EPIPE) kill(getpid(), SIGKILL);  // The launcher has ended before we came so far.
     return;
@@ -260,7 +242,6 @@ void report_commit(bool is_of_phase) {
   constexpr uint64_t kSyncsOfSetup = 2;
   static std::atomic<uint64_t> phases = 0;
   static std::atomic<uint64_t> syncs = 0;
-  if (has_launcher()) report_own_code();
   if (is_of_phase && phases++ == 0) send({Report::Kind::saved_phase});
   if (!is_of_phase && syncs++ == kSyncsOfSetup) send({Report::Kind::keeps_syncing});
 }

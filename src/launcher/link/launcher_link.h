@@ -58,6 +58,8 @@ void report_result(const std::string& text);
 void report_code(const std::string& file, const std::string& module_name = "");
 /// Tells the launcher that a file which the command names is no input of the job.
 void report_output(const std::string& file);
+/// Tells the launcher the id of the run that this worker's job has begun or taken up.
+void report_run(uint64_t run);
 /// Tells the launcher that this process is about to join the job. From then on the process ends
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
@@ -129,6 +131,7 @@ struct Report {
   enum class Kind {
     code,
     output,
+    run,
     joining,
     lease_holder,
     running,

@@ -12,7 +12,6 @@
 
 #include "base/files.h"
 #include "base/hash.h"
-#include "launcher/link/command.h"
 
 namespace epocharray {
 namespace {
@@ -25,13 +24,6 @@ constexpr size_t kMaxLines = 256;
 constexpr size_t kMaxLeftBehind = 64;
 /// The workers' settings must fit into one variable of the environment.
 constexpr size_t kMaxBytesOfNames = 16 << 10;
-constexpr const char* kFoldersFile = "launcher.folders";
-
-struct InputFolders {
-  uint64_t command = 0;
-  Inputs::Digests digests;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(InputFolders, command, digests)
 
 struct Line {
   uint64_t command = 0;  // See `key_of`.
@@ -100,27 +92,6 @@ std::vector<EarlierLaunch> as_seen_by(const Line& now, const std::vector<Line>& 
     bytes += launches[index].other_variables.size();
   }
   return launches;
-}
-
-Inputs::Digests input_folders_in(const fs::path& folder, const Settings& worker) try {
-  const InputFolders noted = nlohmann::json::parse(std::ifstream(folder / kFoldersFile));
-  return noted.command == key_of(worker.command) ? noted.digests : Inputs::Digests();
-} catch (const nlohmann::json::exception&) {
-  return {};
-}
-
-std::string changed_folders(const fs::path& folder, const std::vector<std::string>& program,
-                            const Settings& worker) {
-  const Inputs::Digests before = input_folders_in(folder, worker);
-  if (before.empty()) return "";
-  std::set<std::string> names;
-  for (const auto& [name, digest] : unread_inputs_of(program)) {
-    // The names of --may-differ are among the variables.
-    if (before.contains(name) && before.at(name) != digest &&
-        !worker.inputs.variables.contains(name))
-      names.insert(name);
-  }
-  return fmt::to_string(fmt::join(names, ","));
 }
 
 uint32_t digest_in(const Line& line, const std::string& name) {
@@ -212,10 +183,8 @@ bool note_start(const fs::path& folder, const std::vector<std::string>& program,
   std::vector<Line> known = others;
   known.insert(known.end(), earlier.begin(), earlier.end());
   const std::vector<EarlierLaunch> launches = as_seen_by(now, known);
-  const std::string changed = changed_folders(folder, program, workers.front());
   for (Settings& worker : workers) {
     worker.earlier_launches = launches;
-    worker.inputs.changed_folders = changed;
     worker.inputs.left_behind = now.left_behind;
     worker.inputs.previous_job = earlier.empty() ? 0 : earlier.back().job;
   }
@@ -261,25 +230,6 @@ void note_success(const fs::path& folder, const Settings& worker, uint64_t job) 
                   .launch = worker.launch,
                   .fate = Fate::succeeded,
                   .job = job});
-}
-
-void note_input_folders(const fs::path& folder, const Settings& worker,
-                        const std::vector<std::string>& program, Inputs::Digests at_start) try {
-  Inputs::Digests now = unread_inputs_of(program);
-  // An empty folder is waiting for output.
-  std::erase_if(at_start, [&](const auto& each) {
-    return each.second == Inputs::kAbsent || now[each.first] != each.second;
-  });
-  if (at_start.empty() || worker.inputs.variables.empty()) return;
-  const nlohmann::json noted = InputFolders{key_of(worker.command), at_start};
-  replace_file(folder / kFoldersFile, noted.dump(), Durability::synced);
-} catch (const std::system_error&) {
-  // The disk is full. The next start then knows as little as after a crash.
-}
-
-void forget_input_folders(const fs::path& folder, const Settings& worker) {
-  std::error_code ignored;
-  if (!input_folders_in(folder, worker).empty()) fs::remove(folder / kFoldersFile, ignored);
 }
 
 }  // namespace epocharray

@@ -25,11 +25,5 @@ uint64_t last_launch(const std::filesystem::path& folder);
 
 /// For a launch whose exit code will be 0. `job` is the last generation of its job, if it knows.
 void note_success(const std::filesystem::path& folder, const Settings& worker, uint64_t job);
-/// For a launch that has taken part in a job, and is cut short. A folder that the `program` names,
-/// and that is still as it was `at_start`, is no output. So `note_start` compares it next time.
-void note_input_folders(const std::filesystem::path& folder, const Settings& worker,
-                        const std::vector<std::string>& program, Inputs::Digests at_start);
-/// For a launch that takes part in a job, which may now write to those folders.
-void forget_input_folders(const std::filesystem::path& folder, const Settings& worker);
 
 }  // namespace epocharray

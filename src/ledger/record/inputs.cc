@@ -47,13 +47,21 @@ std::set<uint32_t> differing_keys(const wire::Inputs& a, const wire::Inputs& b) 
   compare(a.variables(), b.variables(), !b.variables().empty());
   compare(b.variables(), a.variables(), !a.variables().empty());
   compare(a.files(), b.files(), false);
-  // A large file's time counts only for want of a digest of all its bytes. Its sample always does.
+  // A large file goes by its bytes if both sides have read them, and else by its stamp. Its time
+  // counts only if one side has neither, as in a run that version 0.3 began.
+  const auto has_bytes_or_stamp = [](const wire::Inputs& inputs, uint32_t key) {
+    return look_up(inputs.contents(), key) || look_up(inputs.stamps(), key);
+  };
   for (const uint64_t entry : a.files()) {
     const uint32_t key = key_of(entry);
-    if (!look_up(b.files(), key)) continue;
-    const std::optional<bool> is_same = has_same(a.contents(), b.contents(), key);
-    if (is_same == true) keys.erase(key);
-    if (is_same == false || has_same(a.samples(), b.samples(), key) == false) keys.insert(key);
+    if (!look_up(b.files(), key) || !has_bytes_or_stamp(a, key) || !has_bytes_or_stamp(b, key))
+      continue;
+    const std::optional<bool> has_same_bytes = has_same(a.contents(), b.contents(), key);
+    if (has_same_bytes.value_or(has_same(a.stamps(), b.stamps(), key).value_or(false))) {
+      keys.erase(key);
+    } else {
+      keys.insert(key);
+    }
   }
   return keys;
 }
@@ -64,10 +72,8 @@ uint64_t entry_in(const wire::Inputs& inputs, uint32_t key) {
 }
 
 /// Some variables are compared as files are. Our own commands have only one such, and no variables.
-bool has_other_bytes(const wire::Inputs& job, const wire::Inputs& host, uint32_t key) {
-  return look_up(job.files(), key) && !job.variables().empty() && !look_up(job.variables(), key) &&
-         (has_same(job.contents(), host.contents(), key) == false ||
-          has_same(job.samples(), host.samples(), key) != true);
+bool is_file(const wire::Inputs& job, uint32_t key) {
+  return look_up(job.files(), key) && !job.variables().empty() && !look_up(job.variables(), key);
 }
 
 void let_differ(Entries& entries, uint32_t key) {
@@ -76,6 +82,38 @@ void let_differ(Entries& entries, uint32_t key) {
                 entries.end());
   entries.Add(entry_of(key, Inputs::kMayDiffer));
   std::sort(entries.begin(), entries.end());
+}
+
+/// A named run's `own_variables`, to be compared as other runs' variables are.
+wire::Inputs own_variables_of(const wire::Inputs& inputs) {
+  wire::Inputs variables;
+  *variables.mutable_variables() = inputs.own_variables();
+  return variables;
+}
+
+/// The host that wrote to a folder last knows all that the run has written there, and the others
+/// may not. So a folder has changed only if none of the hosts that see it finds it the same.
+bool has_folder_changed(uint64_t run, uint32_t name, std::span<const wire::Inputs* const> hosts) {
+  std::map<uint64_t, bool> is_same_at;
+  for (const wire::Inputs* host : hosts) {
+    for (const wire::FolderCheck& check : host->folder_checks()) {
+      if (check.run() == run && check.name() == name) is_same_at[check.place()] |= check.is_same();
+    }
+  }
+  return is_same_at.empty() ||
+         std::ranges::any_of(is_same_at, [](const auto& place) { return !place.second; });
+}
+
+/// As a value for --may-differ. Only a registration lacks the names of its inputs.
+std::string names_of(std::set<uint32_t> keys, const wire::Inputs& a, const wire::Inputs& b) {
+  std::set<std::string> names;
+  for (const wire::Inputs* inputs : {&b, &a}) {
+    for (const std::string& name : inputs->names()) {
+      if (keys.erase(key_for(name)) != 0)
+        names.insert(name.substr(name.find(Inputs::kBeforePath) + 1));
+    }
+  }
+  return fmt::format("{}", fmt::join(names, ","));
 }
 
 }  // namespace
@@ -96,9 +134,17 @@ wire::Inputs encode_inputs(const Inputs& inputs) {
   encode(inputs.variables, *encoded.mutable_variables());
   encode(inputs.files, *encoded.mutable_files());
   encode(inputs.contents, *encoded.mutable_contents());
-  encode(inputs.samples, *encoded.mutable_samples());
-  for (const Inputs::Digests* digests : {&inputs.variables, &inputs.files}) {
+  encode(inputs.stamps, *encoded.mutable_stamps());
+  encode(inputs.own_variables, *encoded.mutable_own_variables());
+  for (const Inputs::Digests* digests : {&inputs.variables, &inputs.files, &inputs.own_variables}) {
     for (const auto& [name, digest] : *digests) encoded.add_names(name);
+  }
+  for (const FolderCheck& check : inputs.folder_checks) {
+    wire::FolderCheck& each = *encoded.add_folder_checks();
+    each.set_run(check.run);
+    each.set_name(key_for(check.name));
+    each.set_place(check.place);
+    each.set_is_same(check.is_same);
   }
   return encoded;
 }
@@ -133,15 +179,36 @@ std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& ow
 bool agree(const wire::Inputs& a, const wire::Inputs& b) { return differing_keys(a, b).empty(); }
 
 std::string differences(const wire::Inputs& a, const wire::Inputs& b) {
-  std::set<uint32_t> keys = differing_keys(a, b);
-  std::set<std::string> names;
-  for (const wire::Inputs* inputs : {&b, &a}) {
-    for (const std::string& name : inputs->names()) {
-      if (keys.erase(key_for(name)) != 0)
-        names.insert(name.substr(name.find(Inputs::kBeforePath) + 1));
-    }
+  return names_of(differing_keys(a, b), a, b);
+}
+
+std::optional<std::string> changes_since(const wire::Run& run,
+                                         std::span<const wire::Inputs* const> hosts) {
+  const wire::Inputs& first = *hosts.front();
+  std::set<uint32_t> keys;
+  for (const wire::Inputs* host : hosts)
+    keys.merge(differing_keys(own_variables_of(run.inputs()), own_variables_of(*host)));
+  for (const uint64_t entry : run.inputs().files()) {
+    const uint32_t key = key_of(entry);
+    if (digest_of(entry) == Inputs::kFolder &&
+        look_up(first.variables(), key) != Inputs::kMayDiffer &&
+        has_folder_changed(run.id(), key, hosts))
+      keys.insert(key);
   }
-  return fmt::format("{}", fmt::join(names, ","));
+  if (keys.empty()) return std::nullopt;
+  return names_of(keys, run.inputs(), first);
+}
+
+void share_variables(wire::Inputs& job, std::span<const wire::Inputs* const> hosts) {
+  const wire::Inputs& first = *hosts.front();
+  *job.mutable_own_variables() = first.own_variables();
+  for (const wire::Inputs* host : hosts) {
+    for (const uint32_t key : differing_keys(own_variables_of(job), own_variables_of(*host)))
+      let_differ(*job.mutable_own_variables(), key);
+  }
+  for (const std::string& name : first.names()) {
+    if (std::ranges::count(job.names(), name) == 0) job.add_names(name);
+  }
 }
 
 void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> hosts) {
@@ -155,8 +222,7 @@ void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> ho
   std::map<uint32_t, bool> must_agree;
   for (const wire::Inputs* host : hosts) {
     for (const uint32_t key : differing_keys(job, *host)) {
-      must_agree[key] |= has_other_bytes(job, *host, key) ||
-                         left_behind.contains(entry_in(job, key)) ||
+      must_agree[key] |= is_file(job, key) || left_behind.contains(entry_in(job, key)) ||
                          left_behind.contains(entry_in(*host, key));
     }
   }

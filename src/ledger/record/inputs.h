@@ -2,6 +2,7 @@
 // base/settings.h).
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/settings.h"
@@ -17,6 +18,15 @@ bool agree(const wire::Inputs& a, const wire::Inputs& b);
 /// What differs, as a value for --may-differ. Empty if they agree. A module has its path in `b`.
 std::string differences(const wire::Inputs& a, const wire::Inputs& b);
 
+/// What keeps `hosts` from taking up a stopped `run`, besides their `differences`: the folders that
+/// have changed, and a named run's variables. The value is for --may-differ. It lacks the variables
+/// that neither the run nor the first of the hosts has.
+std::optional<std::string> changes_since(const wire::Run& run,
+                                         std::span<const wire::Inputs* const> hosts);
+
+/// Gives the `job` of a named run the variables on which its `hosts` agree.
+void share_variables(wire::Inputs& job, std::span<const wire::Inputs* const> hosts);
+
 /// For a `job` that continues a `run`: a file that was not there when the run began is its output,
 /// unless it is a module. If the two agree, the job is held to all that the run was, and no more.
 void inherit_inputs(wire::Inputs& job, const wire::Inputs& run);
@@ -25,8 +35,8 @@ void inherit_inputs(wire::Inputs& job, const wire::Inputs& run);
 /// made.
 std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& own);
 
-/// From now on, `job` holds nobody to a variable in which the `hosts` that start it differ, or to
-/// the time of a huge file's copy: it is each host's own. But if one host has left behind the value
+/// From now on, `job` holds nobody to a variable in which the `hosts` that start it differ: it is
+/// each host's own. But if one host has left behind the value
 /// that another has now, that is a study's parameter, and their loops are at different turns. Hosts
 /// that all come straight from one job are at the same turn.
 void allow_own_inputs(wire::Inputs& job, std::span<const wire::Inputs* const> hosts);

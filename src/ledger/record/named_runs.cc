@@ -62,7 +62,7 @@ void hand_down_runs(const wire::Run& last, wire::Run& next) {
     run.set_state(last.state());
     *run.mutable_inputs()->mutable_files() = last.inputs().files();
     *run.mutable_inputs()->mutable_contents() = last.inputs().contents();
-    *run.mutable_inputs()->mutable_samples() = last.inputs().samples();
+    *run.mutable_inputs()->mutable_stamps() = last.inputs().stamps();
   }
   const auto own = std::ranges::find(runs, next.command().name(), name_of);
   if (own != runs.end()) runs.erase(own);
@@ -72,7 +72,7 @@ void hand_down_runs(const wire::Run& last, wire::Run& next) {
   int files = 0;
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     files +=
-        run->inputs().files_size() + run->inputs().contents_size() + run->inputs().samples_size();
+        run->inputs().files_size() + run->inputs().contents_size() + run->inputs().stamps_size();
     if (files > kMaxFilesOfEarlierRuns || run->inputs().files().empty()) run->clear_inputs();
   }
 }

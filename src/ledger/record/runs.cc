@@ -27,15 +27,18 @@ constexpr const char* kNothingToResume =
 constexpr const char* kMayHaveRunAgain =
     "the store has a finished run of this name, which may be the one that was to go on. Nothing "
     "was changed. To run it again, add --start-over on every host";
+constexpr const char* kNamesAllowVariables =
+    "unless the run was begun with --run NAME, whose hosts may differ in their variables, give it ";
+constexpr const char* kOtherHostHasVariable =
+    "this job is not like the run that it would continue: another of its hosts has a variable that "
+    "the run did not have. Nothing was changed. Unset it, or name it in --may-differ there";
 constexpr const char* kArraysAreNotReset =
     "on the arrays as they are now, so that it repeats any change in place";
 
 std::string same_inputs_advice(const char* model, const std::string& names) {
   return fmt::format(
-      "the {}'s variables, working folder (PWD) and files. A run that is begun with --run NAME is "
-      "held "
-      "only to its files. If those that differ have no bearing on the answer, add --may-differ "
-      "'{}'",
+      "the {}'s variables, working folder (PWD) and files. If those that differ have no bearing "
+      "on the answer, add --may-differ '{}'",
       model, names);
 }
 
@@ -118,18 +121,6 @@ bool is_unfinished_program(const wire::Run& run) {
 bool repeats_stopped_run(const wire::Run& run, const wire::Purpose& purpose) {
   return purpose.spares_saved_run() && !asks_to_resume(purpose) && is_unfinished_program(run) &&
          run.state() == wire::Run::UNFINISHED && is_same(run.command(), purpose.command());
-}
-
-/// Whether the job that this host has left is running without it, and so may have written to the
-/// folders that the host had found unchanged.
-bool has_job_gone_on_without(const Record& record, const Settings& host) {
-  const auto was_in_job = [&](const EarlierLaunch& each) { return is_of_job(record, each.launch); };
-  const auto is_here = [&](const wire::Member& each) {
-    return member_identity(record, each).machine() == host.machine;
-  };
-  return host.ledger_folder.empty() && record.state() != Record::ENDED &&
-         !record.members().empty() && std::ranges::any_of(host.earlier_launches, was_in_job) &&
-         absl::c_none_of(record.members(), is_here);
 }
 
 /// Whether a job of this purpose goes on with the saved run.
@@ -319,9 +310,10 @@ void begin_run(Record& record, const wire::Purpose& purpose, uint64_t random) {
   *unsaved.Add() = purpose.command();
 }
 
-/// Hosts that start a job together, with one command line, show which of its inputs are each
-/// host's own.
-void learn_what_differs(Record& record, Registrations registrations, const wire::Purpose& purpose) {
+/// Those of the hosts that start a job together, with one command line. They show which of its
+/// inputs are each host's own. The first are those of `purpose`.
+std::vector<const wire::Inputs*> inputs_of_hosts(Registrations registrations,
+                                                 const wire::Purpose& purpose) {
   std::vector<const wire::Inputs*> hosts{&purpose.inputs()};
   for (const wire::Registration& each : registrations) {
     const wire::Purpose& other = each.purpose();
@@ -330,7 +322,14 @@ void learn_what_differs(Record& record, Registrations registrations, const wire:
       hosts.push_back(&other.inputs());
     }
   }
-  allow_own_inputs(*record.mutable_purpose()->mutable_inputs(), hosts);
+  return hosts;
+}
+
+/// A named run keeps the variables of its first job, or of the last with --resume-changed.
+void keep_variables_of_run(Record& record, const wire::Purpose& purpose) {
+  const auto& saved = record.saved_run().inputs().own_variables();
+  if (runs_saved_run(record) && start_of(purpose) != Start::resume_changed && !saved.empty())
+    *record.mutable_purpose()->mutable_inputs()->mutable_own_variables() = saved;
 }
 
 /// For hosts that begin a job, or that go on with it when none of its own is left.
@@ -358,10 +357,15 @@ void make_present(Record& record, Registrations registrations, const Settings& f
     begin_run(record, purpose, random);
   }
   if (choice == Choice::relieve) record.set_late_generation(record.generation());
-  if (record.launches().empty()) learn_what_differs(record, registrations, purpose);
+  wire::Inputs& inputs = *record.mutable_purpose()->mutable_inputs();
+  if (record.launches().empty()) allow_own_inputs(inputs, inputs_of_hosts(registrations, purpose));
   const auto belongs = [&](const auto& each) { return is_of_job(record, each.launch()); };
   if (std::ranges::none_of(registrations, belongs)) {
     learn_least_cache(*record.mutable_purpose(), registrations, purpose);
+    if (!is_of_job(record, finisher.launch)) {
+      share_variables(inputs, inputs_of_hosts(registrations, purpose));
+      keep_variables_of_run(record, purpose);
+    }
     record.clear_has_job_committed();
   }
   add_launch(record, finisher.launch);
@@ -470,7 +474,8 @@ std::string why_not_joinable(const Record& record, const Settings& settings) {
         "bearing on the answer, add --may-differ '{}'",
         before->other_variables);
   } else if (is_same(job.command(), own.command()) && !names.empty()) {
-    advice = "give it " + same_inputs_advice("job", names);
+    advice = (job.command().name().empty() ? kNamesAllowVariables : "give it ") +
+             same_inputs_advice("job", names);
   } else if (is_same(job.command(), own.command()) && !agrees_on_checkpoints(record, own)) {
     advice = "give all hosts the same --checkpoint and --from";
   } else if (job.command().name().empty() && !job.command().is_own()) {
@@ -557,9 +562,6 @@ std::string why_refused(const Record& record, const Settings& settings) {
       fate_in_finished_run(record, settings) == Fate::superseded) {
     return kNothingToResume;
   }
-  if (((goes_on && !is_finished) || repeats_stopped_run(saved, purpose)) &&
-      !settings.inputs.changed_folders.empty() && !has_job_gone_on_without(record, settings))
-    return why_unlike_run(settings.inputs.changed_folders);
   if (may_join(record, settings.launch, purpose)) return "";
   if (is_held_to_its_name(settings)) {
     NamedRun run = look_up_own_run(saved, purpose);
@@ -576,7 +578,10 @@ std::string why_refused(const Record& record, const Settings& settings) {
   }
   if (goes_on) {
     const std::string names = differences(saved.inputs(), purpose.inputs());
-    return names.empty() ? "" : why_unlike_run(names);
+    if (names.empty()) return "";
+    // So that one --may-differ is enough, as a rule.
+    const std::string more = changes_since(saved, std::array{&purpose.inputs()}).value_or("");
+    return why_unlike_run(more.empty() ? names : names + ',' + more);
   }
   if (has_begun_unsaved(record, purpose.command())) return "";
   if ((is_resume || settings.start == Start::resume_changed) &&
@@ -590,6 +595,22 @@ std::string why_refused(const Record& record, const Settings& settings) {
       shown(purpose.command()), shown(saved.command()),
       is_finished ? "Leave out --resume" : "Give that run up with --start-over",
       kArraysAreNotReset);
+}
+
+std::string why_not_taken_up(const Record& record, Registrations registrations,
+                             const Settings& finisher) {
+  const auto belongs = [&](const auto& each) { return is_of_job(record, each.launch()); };
+  if (is_of_job(record, finisher.launch) || std::ranges::any_of(registrations, belongs)) return "";
+  const wire::Purpose purpose = common_purpose(record, registrations, finisher);
+  const bool goes_on = asks_to_resume(purpose) ? start_of(purpose) != Start::resume_changed &&
+                                                     wants_saved_run(record, purpose)
+                                               : repeats_stopped_run(record.saved_run(), purpose);
+  if (!goes_on) return "";
+  std::vector<const wire::Inputs*> hosts{&purpose.inputs()};
+  for (const wire::Registration& each : registrations) hosts.push_back(&each.purpose().inputs());
+  const std::optional<std::string> names = changes_since(record.saved_run(), hosts);
+  if (names && names->empty()) return kOtherHostHasVariable;
+  return names ? why_unlike_run(*names) : "";
 }
 
 std::string why_wait(const Record& record, Registrations registrations, const Settings& finisher) {
@@ -655,7 +676,10 @@ void adopt_saved_run(Record& record) {
   const wire::Run& saved = record.saved_run();
   record.set_run(saved.id());
   wire::Inputs& inputs = *record.mutable_purpose()->mutable_inputs();
+  auto variables = inputs.own_variables();
   if (is_same(saved.command(), record.purpose().command())) inherit_inputs(inputs, saved.inputs());
+  inputs.mutable_own_variables()->Swap(&variables);
+  keep_variables_of_run(record, record.purpose());
 }
 
 void add_launch(Record& record, uint64_t launch) {

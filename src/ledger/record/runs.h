@@ -66,6 +66,12 @@ bool must_commit_beginning(const wire::LedgerRecord& record, const Settings& set
 /// run of release 0.3.0 or older, one host's failure outweighs the success of the others.
 void note_outcome(std::span<const wire::Offer* const> offers, wire::LedgerRecord& record);
 
+/// Why these hosts may not take up the saved run: a folder or a named run's variable has changed
+/// while it was stopped. Only all of them together can tell. Empty if they may, or don't ask to.
+std::string why_not_taken_up(const wire::LedgerRecord& record,
+                             std::span<const wire::Registration> registrations,
+                             const Settings& finisher);
+
 /// Why the worker with the settings `finisher` may not finish the view change, but must wait for a
 /// worker of the job to do that. Empty if it may.
 std::string why_wait(const wire::LedgerRecord& record,

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/hash.h"
 #include "shapes.h"
 #include "trees/memory/key_partition.h"
 #include "trees/memory/leaf_order.h"
@@ -45,6 +46,27 @@ TEST_P(ShapeTest, AMinimumLeafSizeBoundsTheNumberOfNodes) {
   tree.build(
       points, workspace, {.leaf_points = 64}, [](auto) {}, 16);
   for (const Node& node : tree.nodes()) ASSERT_GE(node.points.size(), 16);
+}
+
+TEST(LocalTree, ItsOrderChangesOnlyWithItsVersion) {
+  std::uint64_t digest = 0;
+  for (const std::uint64_t steps : {14, 1 << 30}) {
+    std::vector<Point> points(50'000);
+    for (std::uint64_t id = 0; id < points.size(); ++id) {
+      const auto along = [&](int axis) { return double(scramble(3 * id + axis) % steps); };
+      points[id].id = id;
+      points[id].position = {along(0), along(1), along(2)};
+    }
+    std::vector<std::uint64_t> workspace(points.size() * LocalTree::kWorkspaceWords);
+    for (const std::uint32_t min_leaf_points : {1, 16}) {
+      const auto add = [&](std::span<const Point> leaf) {
+        for (const Point& point : leaf) digest = scramble(digest + point.id);
+      };
+      LocalTree().build(points, workspace, {.leaf_points = 64}, add, min_leaf_points);
+    }
+  }
+  const std::map<int, std::uint64_t> by_version{{1, 3409101723579370885}};
+  EXPECT_EQ(digest, by_version.at(LocalTree::kOrderVersion));
 }
 
 TEST_P(ShapeTest, PlanesDivideASampleEvenlyAndCellsAgreeWithThem) {

@@ -39,13 +39,13 @@ TEST(FileChecksum, DependsOnWhereTheBytesAre) {
     EXPECT_NE(sums_at(offset, bytes), sums_at(0, bytes)) << offset;
 }
 
-TEST(FileContents, KeepsAnOlderVersionsSizeAndTime) {
+TEST(FileContents, AnOlderVersionsSizeAndTimeAreNoChecksum) {
   const FileContents saved{1 << 23, {INT64_MIN, 7}};
   EXPECT_EQ(FileContents::decode(saved.encode()).sums, saved.sums);
   const FileContents older = FileContents::decode("4096 1799411669.125");
   EXPECT_EQ(older.bytes, 4096U);
   EXPECT_TRUE(older.sums.empty());
-  EXPECT_EQ(FileContents::decode(older.encode()).changed_s, 1799411669);
+  EXPECT_TRUE(FileContents::decode(older.encode()).lacks_checksum());
 }
 
 }  // namespace

@@ -24,10 +24,9 @@ TEST(Inputs, OnlyARelativePathHoldsOurOwnCommandToItsWorkingFolder) {
   }
 }
 
-TEST(Inputs, EachLargeFileIsEitherReadWholeOrWatchedByItsTime) {
+TEST(Inputs, EachLargeLocalFileIsReadWhole) {
   const TemporaryFolder folder;
-  JobOptions options;
-  options.program = {"true"};
+  JobOptions options{.program = {"true"}, .folder = folder.path()};
   for (const char* name : {"a", "b", "c"}) {
     const std::filesystem::path file = folder.path() + "/" + name;
     std::ofstream(file).close();
@@ -35,10 +34,8 @@ TEST(Inputs, EachLargeFileIsEitherReadWholeOrWatchedByItsTime) {
     options.program.push_back(file);
   }
   const Inputs read = describe_inputs(options, "host");
-  const Inputs::Digests unread = unread_inputs_of(options.program);
-  EXPECT_EQ(read.contents.size(), 2);
-  ASSERT_EQ(unread.size(), 1);
-  EXPECT_FALSE(read.contents.contains(unread.begin()->first));
+  EXPECT_EQ(read.contents.size(), 3);
+  EXPECT_TRUE(read.stamps.empty());
 }
 
 }  // namespace

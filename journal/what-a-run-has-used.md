@@ -1,0 +1,71 @@
+# What a run has used is saved with it
+
+## The problem
+
+A resume skips saved phases, so it gives a mixed answer if anything that those phases used has changed. Six scripts showed that, each with exit code 0:
+a module imported after the join, a rebuilt library, one byte of a 300 MB input (at a resume, and at a worker's restart), a new file in a folder after a crash,
+and a replaced output of a loop. A program that was rebuilt behind a wrapper, and a named run with another variable, did the same.
+
+The earlier fixes had been guesses with bounds: a sample of 16 MiB, a note that only a clean stop wrote, modules only up to the join.
+
+## Code
+
+Code is a parameter that the library declares, so no format changed. Python reports each module when it is found, and each file that is run by its path.
+Before each phase and commit the worker asks the loader whether any object is new, which is one comparison, and declares its build id.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What names a piece of code? | By path, `current -> v2` hides a change. By file name, `a/libmodel.so` and `b/libmodel.so` collide, and which one keeps the name depends on the phases that a replay skips. | What the program asked for: the module's name, a `DT_NEEDED` name, or else the path. |
+| How does Python see it? | Asking `PathFinder` misses editable installs. An audit hook alone has no module names. | A finder that asks the other finders, and an audit hook for `runpy` and `spec_from_file_location`. |
+| How does `--resume-changed` reset it? | A counter in the ledger would need a new case for a job that goes on under its old purpose. | The job's first commit carries a parameter that forgets all saved code. Each worker's first sync carries all of its code, so a host without the option is still compared. |
+| Installed packages? | They were left out, so that an upgrade refused nothing. | They count, since nothing tells a user's own package from NumPy. Only `/usr` and epocharray don't. |
+
+The modules from before the join stay among the ledger's inputs too. That keeps a stale host out before it joins, and stopped runs of 0.3.0 have them only there.
+
+## Large files
+
+Reading everything is exact, but 400 hosts would each read 3 TB. A stamp (inode, size, `mtime`, `ctime`) costs one call and misses no write, but also changes with `chmod` or a fresh copy.
+So the place decides. A local file is read whole, and again only under a new stamp, which the launcher's folder remembers. A file on a network is read only within 256 MiB, and otherwise must keep its stamp.
+FUSE counts as a network, without the inode. Before a restart a thread does the reading, since the launcher's loop also serves the ledger.
+
+## Folders
+
+The hard part is to tell the run's own new files from anybody else's, after a crash, and on new hosts with an older checkpoint.
+
+| Option | Why not |
+|---|---|
+| Compare the first listing, and nothing else | Every requeue of a program that writes snapshots is refused. |
+| Stop comparing a folder once the run has written there | A new input beside the outputs is missed. |
+| List at each commit | Files of the phase that crashed, or from after the checkpoint, are unknown. |
+| A heartbeat, and each file's `ctime` | It needs the file server's clock, and can't separate the last file before a crash from the first one after. |
+| Every host polls | 400 hosts ask the file server for ever. |
+| A hidden file or an attribute in the folder | The program lists the file as an input. NFS 3 has no attributes. |
+| fanotify, which names the process | It needs root, or Linux 5.13 and the writer's own process. |
+
+Chosen: inotify in the launcher. It costs nothing while the folder is quiet. Each name that a process of this host touches while the job runs is the run's own, and is written at once
+into a note of that run, on the host and beside the checkpoints. A host that sees such a name lists the folder again, and so takes in the other hosts' files.
+The last writer's note is therefore complete, and the others' may not be. So the hosts' verdicts are pooled in the view change: one host that finds the folder the same is enough for all that share it.
+That also ended the refusal of a host that had been shut down earlier. No verdict at all is a refusal.
+
+A first plan ignored a host's note if the run had committed since. A `drop` or a search commits too, and would have silenced all notes.
+
+What is left: another process on a job's host that changes the folder *while the job runs* passes for the run.
+
+## Outputs
+
+Each output's size, checksum and stamp become a parameter in the phase that names it. Loops forget phases, but not parameters. A resume reads a file only if its stamp is new:
+1,000 snapshots of 3 TB cost 1,000 calls. One sum stands for the file's 1,024 lanes, or each output would add 20 kB to every snapshot of the metadata. So one worker reads a touched file alone.
+
+A loop that rewrites `latest.npy` would now have been refused at each return to a checkpoint. So a file that replaces an earlier output is first logged beside the checkpoints, and is taken as the run's.
+
+## Costs
+
+Three alternating runs of one Python worker, on a machine with a load of 60, so only large differences would show. The times are the worker's processor time.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| An empty phase, with SciPy and astropy imported | 963, 635, 681 µs | 610, 642, 757 µs |
+| Importing those two after the join | 0.38, 0.58, 0.61 s | 0.31, 0.39, 0.41 s |
+| `id(x)`, which like `open` raises an audit event | 71, 79, 81 ns | 159, 217, 229 ns |
+
+Those packages were Debian's, which are not hashed. A module is now looked for once, and not twice.

@@ -1,0 +1,185 @@
+#include "launcher/link/loaded_code.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <link.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+#include <span>
+#include <utility>
+
+#include "launcher/link/command.h"
+#include "launcher/link/file_states.h"
+#include "launcher/link/launcher_link.h"
+
+namespace epocharray {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kOwnProgram = "/proc/self/exe";
+
+struct Loaded {
+  std::mutex mutex;
+  fs::path first_folder = fs::absolute(".").lexically_normal();
+  std::map<std::string, std::string> extensions;  ///< Their names, by file.
+  std::map<std::string, std::string> files;       ///< By name.
+  std::set<std::string> objects;                  ///< Each one's file and build id.
+  std::vector<Code> news;
+};
+
+Loaded& loaded() {
+  static auto* const code = new Loaded;  // It is also used while exit() runs.
+  return *code;
+}
+
+std::string whole_path(const std::string& file) {
+  std::error_code ignored;
+  return fs::absolute(file, ignored).lexically_normal();
+}
+
+bool is_ours(const Code& code) {
+  return code.name == "epocharray" || code.name.starts_with("epocharray.") ||
+         fs::path(code.file).filename().string().starts_with("libepocharray");
+}
+
+/// Code without a name, or with one that another file has taken, goes by its path.
+void add(Code code) {
+  if (is_ours(code)) return;
+  Loaded& all = loaded();
+  const std::lock_guard lock(all.mutex);
+  if (code.name.empty() || all.files.emplace(code.name, code.file).first->second != code.file) {
+    const std::string relative = fs::path(code.file).lexically_relative(all.first_folder);
+    code.name = relative.starts_with("../") ? code.file : "./" + relative;
+  }
+  all.news.push_back(std::move(code));
+}
+
+struct Objects {
+  struct Object {
+    std::string file, build_id;
+  };
+  std::vector<Object> all;
+  std::set<std::string> needed;  ///< The names by which they have asked for each other.
+};
+
+template <class T>
+const T* at_address(uintptr_t address) {
+  // NOLINTNEXTLINE(*-no-int-to-ptr): the loader gives its addresses as integers.
+  return reinterpret_cast<const T*>(address);
+}
+
+std::string build_id_in(uintptr_t notes, const ElfW(Phdr) & segment) {
+  const auto padded = [&](uintptr_t bytes) {
+    const uintptr_t unit = segment.p_align == 8 ? 8 : 4;
+    return (bytes + unit - 1) / unit * unit;
+  };
+  for (uintptr_t at = 0; at + sizeof(ElfW(Nhdr)) <= segment.p_memsz;) {
+    const auto& note = *at_address<ElfW(Nhdr)>(notes + at);
+    const std::string_view owner(at_address<char>(notes + at + sizeof note), note.n_namesz);
+    const uintptr_t value = padded(at + sizeof note + note.n_namesz);
+    at = padded(value + note.n_descsz);
+    if (at <= segment.p_memsz && note.n_type == NT_GNU_BUILD_ID && owner.starts_with("GNU"))
+      return {at_address<char>(notes + value), note.n_descsz};
+  }
+  return "";
+}
+
+void add_needed(const ElfW(Dyn) * entries, uintptr_t base, std::set<std::string>& needed) {
+  uintptr_t texts = 0;
+  for (const ElfW(Dyn)* entry = entries; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_STRTAB) texts = entry->d_un.d_ptr;
+  }
+  if (texts < base) texts += base;  // Not every loader relocates it.
+  for (const ElfW(Dyn)* entry = entries; entry->d_tag != DT_NULL; ++entry) {
+    if (entry->d_tag == DT_NEEDED) needed.insert(at_address<char>(texts + entry->d_un.d_val));
+  }
+}
+
+int add_object(dl_phdr_info* object, size_t /*size*/, void* list) {
+  static std::atomic<uint64_t> loads_seen = 0;
+  Objects& objects = *static_cast<Objects*>(list);
+  if (objects.all.empty() && loads_seen.exchange(object->dlpi_adds) == object->dlpi_adds) return 1;
+  std::string& build_id = objects.all.emplace_back(Objects::Object{object->dlpi_name}).build_id;
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_NOTE) build_id += build_id_in(start, segment);
+    if (segment.p_type == PT_DYNAMIC)
+      add_needed(at_address<ElfW(Dyn)>(start), object->dlpi_addr, objects.needed);
+  }
+  return 0;
+}
+
+/// Nothing if the object is known, or is the system's.
+std::optional<Code> name_if_new(const Objects::Object& object, const Objects& objects) {
+  std::error_code ignored;
+  const bool is_program = object.file.empty();
+  if (!is_program && object.file.find('/') == std::string::npos) return std::nullopt;  // The vDSO.
+  Code code{.file = is_program ? fs::read_symlink(kOwnProgram, ignored).string()
+                               : whole_path(object.file)};
+  Loaded& all = loaded();
+  const std::lock_guard lock(all.mutex);
+  if (is_of_system(code.file) || !all.objects.insert(object.file + object.build_id).second)
+    return std::nullopt;
+  const std::string last_part = fs::path(code.file).filename();
+  if (is_program) code.name = "the program";
+  if (objects.needed.contains(last_part)) code.name = last_part;
+  if (all.extensions.contains(code.file)) code.name = all.extensions.at(code.file);
+  return code;
+}
+
+std::string digest_of_bytes(const fs::path& file) {
+  std::error_code ignored;
+  return fs::file_size(file, ignored) <= kMaxReadBytes
+             ? state_of_file(file, kMaxReadBytes)
+             : std::to_string(digest_of_text(state_of_bytes(file).value_or("")));
+}
+
+}  // namespace
+
+void note_module(const std::string& file, const std::string& name) {
+  std::error_code ignored;
+  fs::path path = whole_path(file);
+  while (path.has_relative_path() && !fs::exists(path, ignored)) path = path.parent_path();
+  if (!fs::is_regular_file(path, ignored)) return;  // It may be the archive that has the module.
+  const bool is_installed = path.string().find("-packages/") != std::string::npos;
+  report_code(path, is_installed || is_ours({name}) ? "" : name);
+  if (path.extension() != ".so") return add({name, path, digest_of_bytes(path)});
+  const std::lock_guard lock(loaded().mutex);
+  loaded().extensions[path] = name;
+}
+
+void note_libraries() {
+  Objects objects;
+  dl_iterate_phdr(add_object, &objects);
+  for (const Objects::Object& object : objects.all) {
+    std::optional<Code> code = name_if_new(object, objects);
+    if (!code) continue;
+    report_code(code->file);
+    code->digest = object.build_id.empty()
+                       ? digest_of_bytes(object.file.empty() ? kOwnProgram : code->file)
+                       : std::to_string(digest_of_text(object.build_id));
+    add(std::move(*code));
+  }
+}
+
+std::vector<Code> take_new_code() {
+  note_libraries();
+  const std::lock_guard lock(loaded().mutex);
+  return std::exchange(loaded().news, {});
+}
+
+bool is_named_by(const std::string& word, const Code& code) {
+  const auto fits = [&](const std::string& pattern, const std::string& text) {
+    return fnmatch(pattern.c_str(), text.c_str(), 0) == 0;
+  };
+  std::error_code ignored;
+  return word == code.name || fits(word, code.name) || word == name_of_input(code.file) ||
+         fits(word, code.file) || fits("*/" + word, code.file) ||
+         fs::equivalent(loaded().first_folder / word, code.file, ignored);
+}
+
+}  // namespace epocharray

@@ -1,0 +1,32 @@
+// The code that this process has loaded: its program, its libraries and its Python modules. The
+// system's and epocharray's own are left out. All of this is thread-safe.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace epocharray {
+
+struct Code {
+  /// What the program has asked for: a module's or a library's name, or else the path.
+  std::string name;
+  std::string file;
+  std::string digest;  ///< Of its bytes, or of the build id that the linker has given it.
+};
+
+/// For Python. `name` is empty for a file that is run by its path. Give an extension module before
+/// it is loaded.
+void note_module(const std::string& file, const std::string& name);
+
+/// Finds the libraries that are new since the last call, and tells the launcher of them. It takes
+/// some nanoseconds if there are none.
+void note_libraries();
+
+/// What has been noted since the last call. A name comes again if its file has changed, and is
+/// loaded anew.
+std::vector<Code> take_new_code();
+
+/// Whether a word of --may-differ names the code, or its file, or is a wildcard for either.
+bool is_named_by(const std::string& word, const Code& code);
+
+}  // namespace epocharray

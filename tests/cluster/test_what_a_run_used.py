@@ -1,0 +1,335 @@
+"""A resume, or a worker's restart, notices other code, large files, folders and variables."""
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import zipfile
+
+import pytest
+
+import test_same_inputs
+from harness import wait_until
+from test_same_inputs import (ENV, OPTIONS, PROGRAM, abandoning, advice_of, finish, stop,
+                              wait_for_holders)
+
+run, write = test_same_inputs.run, test_same_inputs.write
+
+HUGE = 300_000_000
+# All paths with `/shared` in them seem to be on NFS.
+PRETENDS_NFS = """
+#include <string.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int statfs(const char* path, struct statfs* system) {
+  int result = syscall(SYS_statfs, path, system);
+  if (strstr(path, "shared")) system->f_type = 0x6969;
+  return result;
+}
+"""
+
+
+def compile_c(source, output, *options):
+    subprocess.run(["cc", "-fPIC", "-o", output, "-xc", "-", "-xnone", *options], input=source,
+                   text=True, check=True)
+
+
+def write_byte(path, value, size=HUGE):
+    """The file keeps its size and its time."""
+    with open(path, "r+b" if path.exists() else "wb") as file:
+        file.truncate(size)
+        file.seek(5_000_000)
+        file.write(bytes([value]))
+    os.utime(path, (1, 1))
+
+
+def bytes_read_by(job):
+    with open(f"/proc/{job.process.pid}/io") as counters:
+        return int(re.search(r"rchar: (\d+)", counters.read())[1])
+
+
+@pytest.fixture
+def on_nfs(folder):
+    compile_c(PRETENDS_NFS, folder / "nfs.so", "-shared")
+    return {"LD_PRELOAD": str(folder / "nfs.so")}
+
+
+# ---- Large files
+
+def test_a_huge_local_input_goes_by_all_its_bytes_and_is_read_once(run, folder):
+    write_byte(table := folder / "table", 1)
+    stop(run(*PROGRAM, "table"))
+    job = run("--resume", *PROGRAM, "table")
+    job.wait_for_output("holding")
+    assert bytes_read_by(job) < HUGE
+    stop(job)
+    write_byte(table, 100)
+    assert advice_of(run("--resume", *PROGRAM, "table"))[1] == "table"
+    write_byte(table, 1)
+    os.utime(table)
+    finish(folder, run("--resume", *PROGRAM, "table"))
+
+
+def test_a_huge_input_on_a_network_is_never_read_and_must_keep_its_stamp(run, folder, on_nfs):
+    write_byte(folder / "shared", 1, size=3 << 40)
+    write_byte(folder / "shared-small", 1, size=6_000_000)
+    words = *PROGRAM, "shared", "shared-small"
+    stop(run(*words, **on_nfs))
+    os.utime(folder / "shared-small")
+    stop(run("--resume", *words, **on_nfs))
+    write_byte(folder / "shared", 100, size=3 << 40)
+    advice = advice_of(run("--resume", *words, **on_nfs))
+    assert advice[1] == "shared"
+    finish(folder, run("--resume", *advice, *words, **on_nfs))
+
+
+@pytest.mark.parametrize(("name", "value"), [("table", 1), ("table", 100), ("shared", 100)])
+def test_a_restart_compares_a_huge_input(run, folder, on_nfs, name, value):
+    write_byte(folder / name, 1)
+    job = run(*PROGRAM, name, workers=3, **on_nfs)
+    wait_for_holders(job, 3)
+    write_byte(folder / name, value)
+    job.signal_machine("machine-2", signal.SIGKILL)
+    if value == 1:
+        wait_for_holders(job, 4)
+    else:
+        job.wait_for_output("has changed after the job began", timeout_s=30)
+    finish(folder, job)
+
+
+# ---- Code
+
+LOADS = {
+    "module": ("model.py", "from model import STEP"),
+    "in a phase": ("model.py", "job.phase('use', lambda phase: __import__('model'))\n"
+                               "each_turn = lambda: __import__('model')"),
+    "installed": ("site-packages/model.py", "sys.path.append('site-packages'); import model"),
+    "by path": ("other/model.py", "import runpy; runpy.run_path('other/model.py')"),
+    "zipped": ("all.zip", "sys.path.append('all.zip'); from model import STEP"),
+    "library": ("model.so", "STEP = ctypes.CDLL('./model.so').step()"),
+    "no build id": ("model.so", "STEP = ctypes.CDLL('./model.so').step()"),
+}
+
+
+def install(folder, way, version):
+    path = folder / LOADS[way][0]
+    path.parent.mkdir(exist_ok=True)
+    if path.suffix == ".so":
+        compile_c(f"int step() {{ return 1; }} int version = {version};", path, "-shared",
+                  "-Wl,--build-id=" + ("sha1" if way == "library" else "none"))
+    elif path.suffix == ".zip":
+        with zipfile.ZipFile(path, "w") as archive:
+            archive.writestr(zipfile.ZipInfo("model.py"), f"STEP = 1  # {version}")
+    else:
+        path.write_text(f"STEP = 1  # {version}")
+    os.utime(path, (1, 1))
+
+
+@pytest.mark.parametrize("way", LOADS)
+def test_a_resume_compares_code_that_is_loaded_after_the_join(run, write, folder, way):
+    write(after=LOADS[way][1])
+    install(folder, way, 1)
+    stop(run(*PROGRAM))
+    install(folder, way, 2)
+    (folder / "hold").unlink()
+    advice = advice_of(run("--resume", *PROGRAM))
+    assert advice[1] == str(folder / LOADS[way][0])
+    finish(folder, run("--resume", *advice, *PROGRAM))
+
+
+@pytest.mark.parametrize("store", ["store", "new"])
+def test_resume_changed_takes_new_code_and_holds_the_run_to_that(run, write, folder, store):
+    words = "--run", "r", "--checkpoint", "saved", *PROGRAM
+    write(after=LOADS["library"][1])
+    install(folder, "library", 1)
+    stop(run(*words, workers=2))
+    install(folder, "library", 2)
+    job = run("--resume-changed", *words, store=store, workers=2)
+    job.wait_for_output("holding", times=6)
+    job.signal_machine("machine-1", signal.SIGKILL)
+    wait_for_holders(job, 3)
+    stop(job)
+    install(folder, "library", 1)
+    assert advice_of(run(*words, store=store, workers=2))[1].endswith("model.so")
+    install(folder, "library", 2)
+    finish(folder, run(*words, store=store, workers=2))
+
+
+def test_a_resume_compares_a_program_behind_a_wrapper_and_what_it_links(run, write, folder):
+    """The program is a Python of our own, which finds its library through a link."""
+    def build(program, library):
+        (folder / f"v{library}").mkdir(exist_ok=True)
+        compile_c(f"int version = {library};", folder / f"v{library}/libmodel.so", "-shared")
+        compile_c(f"extern int version, Py_BytesMain(int, char**); int own = {program};"
+                  "int main(int n, char** words) { return version ? Py_BytesMain(n, words) : 1; }",
+                  folder / "simulate", f"-L{folder}/v{library}", "-lmodel",
+                  "-l:libpython{}.{}.so.1.0".format(*sys.version_info))
+        (folder / "wrapper").write_text("LD_LIBRARY_PATH=$(realpath current) ./simulate adds.py")
+        subprocess.run(["ln", "-sfn", f"v{library}", folder / "current"], check=True)
+
+    words = "--", "sh", "wrapper"
+    build(1, 1)
+    stop(run(*words))
+    (folder / "hold").unlink()
+    build(2, 1)
+    assert advice_of(run("--resume", *words))[1].endswith("/simulate")
+    build(1, 2)
+    assert advice_of(run("--resume", *words))[1].endswith("/v2/libmodel.so")
+    finish(folder, run("--resume-changed", *words))
+
+
+def test_two_libraries_of_one_name_are_told_apart_by_their_paths(run, write, folder):
+    for version in 1, 2:
+        (folder / str(version)).mkdir()
+        compile_c(f"int version = {version};", folder / f"{version}/libmodel.so", "-shared",
+                  "-Wl,-soname,libmodel.so")
+    write(after="job.phase('first', lambda phase: ctypes.CDLL('1/libmodel.so'))\n"
+                "each_turn = lambda: ctypes.CDLL('2/libmodel.so')")
+    job = run(*PROGRAM)
+    job.wait_for_output("holding", times=2)
+    stop(job)
+    finish(folder, run("--resume", *PROGRAM))
+
+
+def test_workers_that_load_two_versions_commit_nothing(run, write, folder):
+    for worker in range(2):
+        (folder / f"v{worker}").mkdir()
+        (folder / f"v{worker}/model.py").write_text(f"STEP = 1  # {worker}")
+    write(after="sys.path.append('v' + os.environ['EPOCHARRAY_WORKER']); from model import STEP")
+    (folder / "hold").unlink()
+    advice = advice_of(run(*PROGRAM, workers=2))
+    assert advice[1] == "model"
+    finish(folder, run("--resume", *advice, *PROGRAM, workers=2))
+
+
+# ---- Folders
+
+WRITES = """
+def each_turn():
+    with open(f"data/snapshot-{time.time_ns()}", "w") as file, open("data/log", "a") as log:
+        print("rows", file=file), print("a turn", file=log)
+"""
+
+
+@pytest.fixture
+def data(folder):
+    (folder / "data/deep").mkdir(parents=True)
+    for name in "part", "deep/part", "log":
+        (folder / "data" / name).write_text("1")
+        os.utime(folder / "data" / name, (1, 1))
+    return folder / "data"
+
+
+def crash(job):
+    job.wait_for_output("holding", times=3)
+    job.kill()
+    job.wait(60)
+
+
+@pytest.mark.parametrize("change", ["new", "deep/new", "part", "deep/part", None])
+def test_a_resume_after_a_crash_compares_a_folder(run, folder, data, change):
+    crash(run(*PROGRAM, "data"))
+    if change:
+        (data / change).write_text("2")
+        os.utime(data / change, (1, 1))
+    else:
+        shutil.rmtree(data)
+    advice = advice_of(run("--resume", *PROGRAM, "data"))
+    assert advice[1] == "data"
+    finish(folder, run("--resume", *advice, *PROGRAM, "data"))
+
+
+@pytest.mark.parametrize("store", ["store", "new"])
+def test_only_the_runs_own_files_may_be_new_in_a_folder(run, write, folder, data, store):
+    """The checkpoint is older than the second job's files, and the crash comes amid a phase."""
+    words = "--run", "r", "--checkpoint", "saved", *PROGRAM, "data"
+    write(WRITES + "    while os.path.exists('pause'): print('holding'); time.sleep(0.1)")
+    stop(run(*words))
+    (folder / "pause").touch()
+    crash(run(*words))
+    (folder / "pause").unlink()
+    if store == "new":
+        words = *abandoning(run(*words, store=store)), *words
+    (data / "foreign").touch()
+    assert advice_of(run(*words, store=store))[1] == "data"
+    (data / "foreign").unlink()
+    min(data.glob("snapshot-*")).unlink()
+    shutil.copytree(data.rename(folder / "old"), data, copy_function=shutil.copyfile)
+    finish(folder, run(*words, store=store))
+
+
+def test_a_folder_may_hold_the_store_the_logs_and_named_outputs(run, folder):
+    (folder / "work").mkdir()
+    words = "--checkpoint", "work/saved", *PROGRAM, "work/.", "--output=work/result"
+    (folder / "work/part").touch()
+    stop(run(*words, store="work/store"))
+    for name in "slurm-7.out", "result":
+        (folder / "work" / name).touch()
+    finish(folder, run("--resume", *words, store="work/other"))
+
+
+def test_a_start_that_commits_nothing_does_not_vouch_for_a_folder(run, write, folder, data):
+    write(after="while os.path.exists('pause'): print('holding'); time.sleep(0.1)")
+    stop(run(*PROGRAM, "data"))
+    (data / "new").touch()
+    (folder / "pause").touch()
+    stop(run("--start-over", *PROGRAM, "data"))
+    assert advice_of(run("--resume", *PROGRAM, "data"))[1] == "data"
+
+
+def test_a_host_that_was_away_takes_the_others_word_for_a_folder(make_hosts, write, folder, data):
+    def stop_all(jobs):
+        for job in jobs.values():
+            job.process.terminate()
+        for job in jobs.values():
+            job.wait(60)
+
+    write(WRITES)
+    words = *OPTIONS, "--run", "r", *PROGRAM, "data"
+    hosts = make_hosts(3)
+    jobs = hosts.launch_all(*words, env=ENV)
+    jobs[2].wait_for_output("holding")
+    stop_all({2: jobs.pop(2)})
+    jobs[0].wait_for_output("holding", times=jobs[0].stdout.count("holding") + 5)
+    stop_all(jobs)
+    (data / "foreign").touch()
+    jobs = hosts.launch_all(*words, env=ENV)
+    wait_until(lambda: any("--may-differ 'data'" in job.stderr for job in jobs.values()), "a refusal")
+    assert all(job.wait(90) != 0 and "holding" not in job.stdout for job in jobs.values())
+    (data / "foreign").unlink()
+    jobs = hosts.launch_all(*words, env=ENV)
+    jobs[2].wait_for_output("holding")
+    finish(folder, *jobs.values())
+
+
+# ---- Variables
+
+@pytest.mark.parametrize("store", ["store", "new"])
+def test_a_named_run_is_resumed_only_with_its_variables(run, folder, store):
+    words = "--run", "r", "--checkpoint", "saved", *PROGRAM
+    stop(run(*words, MASS="1"))
+    assert advice_of(run(*words, store=store, MASS="2", NEW="1"))[1] == "MASS,NEW"
+    stop(run(*advice_of(run(*words, store=store)), *words, store=store))
+    job = run("--resume-changed", *words, store=store + "2", MASS="2")
+    job.wait_for_output("holding", times=3)
+    stop(job)
+    assert advice_of(run(*words, store=store + "2", MASS="1"))[1] == "MASS"
+    finish(folder, run(*words, store=store + "2", MASS="2"))
+
+
+def test_those_are_the_ones_on_which_its_first_hosts_agree(make_hosts, write, folder):
+    def launch(label, mass):
+        return [hosts.launch(host, *OPTIONS, "--run", "r", *PROGRAM,
+                             env=ENV | {"LABEL": f"{label}{host}", "MASS": mass[host]})
+                for host in range(3)]
+
+    hosts = make_hosts(3)
+    for job in launch("first", "111"):
+        job.wait_for_output("holding", times=2)
+    hosts.crash(0, 1, 2)
+    jobs = launch("second", "112")
+    assert all(job.wait(90) != 0 and "holding" not in job.stdout for job in jobs)
+    assert any("--may-differ 'MASS'" in job.cause for job in jobs)
+    finish(folder, *launch("third", "111"))

@@ -46,7 +46,7 @@ Three more causes were found on the way:
 
 The oracle's 200 jobs all finish.
 
-On 3 to 5 pretend hosts with ext4, and 1, 2 or 10 workers each, another program filled a disk 197 times: up to the workers' headroom, to the brim, or to the brim again every 20 ms.
+On 3 to 5 pretend hosts with ext4, and 1, 2 or 10 workers each, another program filled a disk 222 times: up to the workers' headroom, to the brim, or to the brim again every 20 ms.
 The programs had phases or their own syncs, and rewrote an array or appended to it. No job ended, and every value that was read back was right.
 The next six commits took 2 s in the median and 37 s at most, on a busy machine. The slow cases are those in which the full host lost its member of etcd.
 

@@ -49,10 +49,16 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [benchmarks-0.1.md](benchmarks-0.1.md) | Every mark on one host, and the comparisons with other systems, before the release of 0.2 |
 | [main-job-0.2.md](main-job-0.2.md) | What the new kernels gained in the whole job |
 | [opening.md](opening.md) | Rules for opening a store at every start, with racks, drains and leases |
+| [openings-never-guess.md](openings-never-guess.md) | Which failures can still begin a second store or hide a commit, and what refusing the others costs |
+| [retiring-the-sites-etcd.md](retiring-the-sites-etcd.md) | Why `--etcd` was removed |
 | [oracles-of-openings.md](oracles-of-openings.md) | What the simulators and models check of an opening, and what they miss |
 | [placement-by-room.md](placement-by-room.md) | Who may take a copy when disks differ in size |
 | [racks.md](racks.md) | Where copies, confirmations and etcd's members go, so that a rack may be lost |
 | [named-runs.md](named-runs.md) | What a finished run does when it is repeated, and how many a store remembers |
+| [heads.md](heads.md) | Which store carries a run on |
+| [end-of-a-run.md](end-of-a-run.md) | When a run has succeeded, and what follows a loss in its last lines |
+| [what-a-run-has-used.md](what-a-run-has-used.md) | How a resume knows that its code, files, folders and outputs are still the run's |
+| [full-disks.md](full-disks.md) | Outlasting a disk that fills while the others have room |
 | [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [short-sync.md](short-sync.md) | Fewer fsyncs and round trips in a sync |
@@ -68,6 +74,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [overlapping-saves.md](overlapping-saves.md) | Computing on through saves and failures, and one rule for when to save |
 | [endless-retries.md](endless-retries.md) | Failures that come back in every attempt; late starters |
 | [attempts.md](attempts.md) | Keeping an aborted attempt's work out of the retry |
+| [one-loop.md](one-loop.md) | How a phase knows that every item of a share was finished |
 | [partial-cuts.md](partial-cuts.md) | Whom to leave out when only some links fail |
 
 | The trees | The question |
@@ -95,6 +102,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [searches.md](searches.md) | Periodic searches, pair counts, matches, groups and saved trees |
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |
 | [scaling-0.2.md](scaling-0.2.md) | Where the main job's time goes on separate machines now |
+| [where-the-time-goes.md](where-the-time-goes.md) | When the machines finish each phase, and why the last ones are last |
 | [small-workers.md](small-workers.md) | The solver's bound on memory, what small buckets cost, and the end of a pass |
 
 | For users | The question |
@@ -102,6 +110,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [python.md](python.md), [files.md](files.md) | Views that can't dangle; imports and exports that are all or nothing |
 | [defaults.md](defaults.md) | What `knn` and `nbody` take of a host when nobody says |
 | [units-and-headers.md](units-and-headers.md) | Reading a file as its author meant it, or refusing it |
+| [unseen-in-inputs.md](unseen-in-inputs.md) | Which mistakes in an input no reader can see |
 | [long-runs.md](long-runs.md) | Steps without end: truncating the saved phases, snapshots, resuming, and quick small steps |
 | [individual-steps.md](individual-steps.md) | A time step for each body: split steps, in memory and out of core |
 | [small-kicks.md](small-kicks.md) | Velocities in float64, in a point that has room for float32 |
@@ -132,6 +141,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [check-of-deltas-and-steps.md](check-of-deltas-and-steps.md) | An independent check of deltas, accumulating and individual steps |
 | [promises-at-ac2ff59.md](promises-at-ac2ff59.md), [contradictions.md](contradictions.md) | Where the documents promised less than was asked, or disagreed |
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
+| [checks-0.4-stores.md](checks-0.4-stores.md), [checks-0.4-runs.md](checks-0.4-runs.md), [checks-0.4-inputs.md](checks-0.4-inputs.md) | Independent checks of the fixes after 0.3.0, and of the fault tests that changed with them |
 | [unmerged/](unmerged/README.md) | Two fixes that cost too much as they are |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |

@@ -47,7 +47,8 @@ class Results(Mapping[str, Any]):
 class Reductions:
     """Contributions to the next sync, 4 MiB in all. A worker may contribute many times.
 
-    Arrays combine element by element. Under one name, all must give integers or all floats.
+    Arrays combine element by element. Integers that meet floats count as floats, and in a sum a
+    single integer 0 fits any length.
     Integers are reduced as int64: a sum wraps, and min and max refuse a larger uint64.
     A masked value contributes nothing, and an array that is masked in part is refused.
     """

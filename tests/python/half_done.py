@@ -609,6 +609,17 @@ def masked_values(job):
     assert tiles[:].tolist() == [[5, 0, 7], [7, 0, 5]] and whole[:].tolist() == [1, 2, 3]
 
 
+def sums_of_an_idle_worker(job):
+    def body(phase):
+        parts = [np.full(3, 0.5) for _ in phase.share(1)]
+        phase.sum("each", sum(parts))
+        phase.sum("total", sum(part.sum() for part in parts))
+        phase.max("most", max((part.max() for part in parts), default=0))
+
+    found = job.phase("add", body)
+    assert (found["each"].tolist(), found["total"], found["most"]) == ([0.5] * 3, 1.5, 0.5)
+
+
 def leading_axes_of_one(job):
     x, expected = job.array("x", (5, 3)), np.zeros((5, 3))
     for key, shape in (0, (1, 3)), (slice(1, 3), (1, 1, 2, 3)), ((4, slice(1, 2)), (1, 1)):

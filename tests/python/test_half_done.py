@@ -26,7 +26,7 @@ def run(start, *arguments):
     "a_share_of_an_aborted_attempt", "loops_over_neighbours", "refused_assignments",
     "torn_assignments", "torn_assignment_in_a_phase", "threads_that_write_columns",
     "threads_that_write_long_columns", "recover_after_refused_syncs", "changes_in_a_full_cache",
-    "extremes_beyond_the_type", "masked_values", "leading_axes_of_one",
+    "extremes_beyond_the_type", "masked_values", "leading_axes_of_one", "sums_of_an_idle_worker",
     "attributes_of_a_dropped_array", "bodies_that_do_not_run", "recover_on_a_thread_of_a_coroutine",
     "suspended_work_needs_a_handle", "suspended_work_of_an_aborted_attempt",
     "suspended_work_between_syncs", "a_generator_that_makes_the_steps",

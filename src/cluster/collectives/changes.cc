@@ -76,6 +76,37 @@ void check_same_step(const wire::Changes& a, const wire::Changes& b, const Roste
   }
 }
 
+/// Whether it is a single integer 0, which is what Python's `sum` makes of no items.
+bool is_empty_sum(const wire::Reduction& reduction) {
+  return reduction.kind() == wire::Reduction::SUM && reduction.integers_size() == 1 &&
+         reduction.integers(0) == 0;
+}
+
+/// Turns its integers into reals, if that rounds none of them.
+void promote(wire::Reduction& reduction) {
+  constexpr int64_t kMostExact = int64_t{1} << 53;
+  const auto is_exact = [](int64_t value) { return -kMostExact <= value && value <= kMostExact; };
+  if (!std::ranges::all_of(reduction.integers(), is_exact)) return;
+  for (const int64_t value : reduction.integers()) reduction.add_reals(static_cast<double>(value));
+  reduction.clear_integers();
+}
+
+bool have_same_form(const wire::Reduction& one, const wire::Reduction& other) {
+  return one.kind() == other.kind() && one.integers_size() == other.integers_size() &&
+         one.reals_size() == other.reals_size();
+}
+
+/// Gives `reduction` the type and length of `model`, where that changes no value.
+void conform(wire::Reduction& reduction, const wire::Reduction& model) {
+  if (reduction.kind() != model.kind()) return;
+  if (is_empty_sum(reduction)) {
+    reduction.mutable_integers()->Resize(model.integers_size(), 0);
+    reduction.mutable_reals()->Resize(model.reals_size(), 0);
+  } else if (reduction.integers_size() == model.reals_size()) {
+    promote(reduction);
+  }
+}
+
 }  // namespace
 
 void check_size(const wire::Outcome& outcome) {
@@ -86,8 +117,11 @@ void check_size(const wire::Outcome& outcome) {
 }
 
 void combine(wire::Reduction& into, const wire::Reduction& other) {
-  if (into.kind() != other.kind() || into.integers_size() != other.integers_size() ||
-      into.reals_size() != other.reals_size()) {
+  if (!have_same_form(into, other)) {
+    wire::Reduction conformed = other;
+    conform(into, conformed);
+    conform(conformed, into);
+    if (have_same_form(into, conformed)) return combine(into, conformed);
     throw UsageError(fmt::format(
         "the contributions to '{}' differ in their operation, type or length", into.name()));
   }

@@ -101,6 +101,27 @@ TEST_F(Changes, ChangedBlocksAreUnited) {
   EXPECT_EQ(combined().blocks(), blocks(5, 20));
 }
 
+TEST_F(Changes, IntegersCountAsRealsBesideThoseAndAnEmptySumFitsAnyLength) {
+  add(mine_, "a", wire::Reduction::MAX, {3});
+  add(theirs_, "a", wire::Reduction::MAX).add_reals(2.5);
+  for (const char* name : {"b", "c"}) add(mine_, name, wire::Reduction::SUM, {0});
+  add(theirs_, "b", wire::Reduction::SUM).mutable_reals()->Resize(2, 0.5);
+  add(theirs_, "c", wire::Reduction::SUM, {INT64_MAX, 2});
+  for (int order = 0; order < 2; ++order, std::swap(mine_, theirs_)) {
+    const wire::Outcome all = combined().outcome();
+    EXPECT_THAT(all.reductions(0).reals(), ElementsAre(3.0));
+    EXPECT_THAT(all.reductions(1).reals(), ElementsAre(0.5, 0.5));
+    EXPECT_THAT(all.reductions(2).integers(), ElementsAre(INT64_MAX, 2));
+    EXPECT_EQ(all.reductions(0).integers_size() + all.reductions(1).integers_size(), 0);
+  }
+}
+
+TEST_F(Changes, AnIntegerThatARealWouldRoundIsRefusedBesideOne) {
+  add(mine_, "a", wire::Reduction::SUM, {(int64_t{1} << 53) + 1});
+  add(theirs_, "a", wire::Reduction::SUM).add_reals(0);
+  EXPECT_THAT([&] { combined(); }, ThrowsMessage<UsageError>(HasSubstr("'a'")));
+}
+
 TEST_F(Changes, ContributionsOfDifferentLengthsAreRefused) {
   add(mine_, "a", wire::Reduction::SUM, {1, 2});
   add(theirs_, "a", wire::Reduction::SUM, {1});

@@ -7,7 +7,6 @@
 #include <atomic>
 #include <future>
 #include <iterator>
-#include <numeric>
 #include <sstream>
 
 #include "base/check.h"
@@ -72,7 +71,9 @@ FileContents FileContents::decode(const std::string& text) {
 }
 
 std::uint64_t FileContents::checksum() const {
-  return std::accumulate(sums.begin(), sums.end(), std::uint64_t{0});
+  std::uint64_t all = 0;
+  for (const std::int64_t sum : sums) all += static_cast<std::uint64_t>(sum);
+  return all;
 }
 
 bool FileContents::matches(const std::string& path, std::span<const std::uint64_t> lanes,

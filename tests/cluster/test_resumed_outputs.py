@@ -38,7 +38,8 @@ def search(start, folder):
 
 
 @pytest.mark.parametrize("output, moved, refusal", [
-    ("out.npy", "archived.npy", "it is gone: put it back"), ("in_knn.npy", "in_knn2.npy", "now matches in_knn2.npy too")],
+    ("out.npy", "archived.npy", "it is gone: put it back"),
+    ("in_knn.npy", "in_knn2.npy", "now matches in_knn2.npy too")],
     ids=["moved away", "within the wildcard"])
 def test_a_finished_output_does_not_stop_a_replacement(search, folder, output, moved, refusal):
     """Only a new job looks at it, also after one that was killed."""
@@ -294,13 +295,14 @@ def test_a_resume_checks_the_outputs_of_a_loops_earlier_steps(export_steps, fold
         flip_a_bit(folder / "out-1.npy", 500)
     elif remedy == "move away":
         (folder / "out-1.npy").unlink()
-    export_steps("out-{}.npy", EPOCHARRAY_CHANGED_OUTPUTS="out-1*" * (remedy == "declare")).succeeds()
+    declared = "out-1*" if remedy == "declare" else ""
+    export_steps("out-{}.npy", EPOCHARRAY_CHANGED_OUTPUTS=declared).succeeds()
 
 
 @pytest.mark.parametrize("style", ["loop", "plain"])
-def test_a_checkpoint_takes_its_runs_later_file_of_one_name_and_no_other(export_steps, folder, style):
-    def run(*options, **keywords):
-        return export_steps("latest.npy", "--checkpoint", "saved", *options, style=style, **keywords)
+def test_a_checkpoint_takes_its_runs_later_file_and_no_other(export_steps, folder, style):
+    def run(*options, **more):
+        return export_steps("latest.npy", "--checkpoint", "saved", *options, style=style, **more)
 
     run(until=1)
     run(until=3)

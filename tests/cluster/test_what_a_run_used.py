@@ -296,7 +296,8 @@ def test_a_host_that_was_away_takes_the_others_word_for_a_folder(make_hosts, wri
     stop_all(jobs)
     (data / "foreign").touch()
     jobs = hosts.launch_all(*words, env=ENV)
-    wait_until(lambda: any("--may-differ 'data'" in job.stderr for job in jobs.values()), "a refusal")
+    wait_until(lambda: any("--may-differ 'data'" in job.stderr for job in jobs.values()),
+               "a refusal")
     assert all(job.wait(90) != 0 and "holding" not in job.stdout for job in jobs.values())
     (data / "foreign").unlink()
     jobs = hosts.launch_all(*words, env=ENV)

@@ -27,6 +27,8 @@ CommitPoint::CommitPoint(Context& context, LedgerClient& ledger, Generation gene
       view_change_started_by_(ledger.generation_seen_at()) {
   for (const wire::Machine& machine : machines_of_members(ledger.record()))
     machines_.insert(machine.name());
+  // A machine that has been away may have been repaired.
+  if (lacking_voter_ != machines_) lacking_voter_.clear();
 }
 
 void CommitPoint::plan(Epoch prepared, uint64_t map_digest, bool is_guest) {
@@ -125,18 +127,18 @@ Task<> CommitPoint::wait_for_fault_tolerance() {
 
 /// Workers can be in the job before their machine has a voter, so the commit waits for that voter.
 /// It does not wait for ever, because the machine may be unable to run a voter, as on a full disk.
-/// Nor does it wait again for the same machines, or each abort would cost that time.
+/// Nor does it wait again while the machines stay the same, or each abort would cost that time.
 ///
 /// Machines join only between generations. So if the ledger is `growing` after this generation's
 /// first commit, it has lost a voter. It is safe enough while it replaces that voter.
 bool CommitPoint::may_commit_with(Tolerance tolerance) {
   if (tolerance == Tolerance::not_yet) return false;
-  if (tolerance == Tolerance::enough && lacking_voter_ == machines_) lacking_voter_.clear();
+  if (tolerance == Tolerance::enough) lacking_voter_.clear();
   if (tolerance == Tolerance::enough || (tolerance == Tolerance::growing && !is_first_commit_)) {
     lacks_voter_since_.reset();
     return true;
   }
-  if (machines_.size() < kMachinesForTolerance || lacking_voter_ == machines_) return true;
+  if (machines_.size() < kMachinesForTolerance || !lacking_voter_.empty()) return true;
   const Time now = context_.loop.now();
   if (!lacks_voter_since_) lacks_voter_since_ = now;
   const Duration unavailable_timeout = context_.settings.unavailable_timeout;

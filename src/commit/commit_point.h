@@ -11,7 +11,7 @@ namespace epocharray {
 class CommitPoint {
  public:
   /// Construct it after seeing the view change finish. `lacking_voter` outlasts generations, and
-  /// has the machines of the last one that waited in vain for a voter.
+  /// has the machines that have waited in vain for a voter, until they change.
   CommitPoint(Context& context, LedgerClient& ledger, Generation generation,
               MachineNames& lacking_voter);
 

@@ -172,6 +172,27 @@ TEST(Commits, AMachineThatCannotRunAVoterIsWaitedForOnlyOnce) {
   });
 }
 
+TEST(Commits, AMachineThatHadNoVoterIsWaitedForAgainWhenItReturns) {
+  with_many_seeds({1, 1, 1}, [](Scenario scenario) {
+    scenario.needs_quorums = true;
+    std::vector<Body> bodies(30, computing_for(1s));
+    bodies.front() = create_and_fill;
+    Script script(scenario, bodies);
+    const auto committers = [&] { return script.cluster.oracle.ledger().commit_machines_size(); };
+    script.run_to_epoch(1);
+    script.cluster.ledger.wants_machine = true;
+    script.run_to_epoch(2);
+    script.faults.wipe(script.machine(2), 15s);
+    script.run_until([&] { return committers() == 2; });
+    script.run_until([&] { return script.cluster.oracle.ledger().members_size() == 3; });
+    script.cluster.world.run_for(10s);
+    EXPECT_EQ(committers(), 2);
+    script.cluster.ledger.wants_machine = false;  // Its new disk can run a voter.
+    script.run_until([&] { return committers() == 3; });
+    return script.finish();
+  });
+}
+
 TEST(Commits, ARestartedWorkerKeepsItsPreparedEpochUntilItHasSeenAViewChange) {
   auto counts = with_many_seeds({1, 1, 1}, [](Scenario scenario) {
     scenario.failure_timeout = 5s;

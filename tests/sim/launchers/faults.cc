@@ -820,16 +820,22 @@ class Faults {
     return healthy >= wanted && healthy == voters().size();
   }
 
-  /// The other machine of each two-machine commit or opening that the host has a part in.
+  /// The other machine of each two-machine commit or opening that the host has a part in. It leaves
+  /// out those that some disk shows to be over.
   Names partners_of(const std::string& host) {
+    const auto age_of = [this](const std::string& each) {
+      const wire::DiskSummary& disk = folder(each).disk;
+      return std::pair(disk.ledger().incarnation().number(), disk.committed().commit().epoch());
+    };
+    const auto newest = age_of(std::ranges::max(machines_, {}, age_of));
     Names partners;
     const wire::LedgerCopy& copy = folder(host).disk.ledger();
     for (const auto* machines : {&copy.machines(), &copy.commit_machines()}) {
-      if (machines->size() != 2) continue;
+      if (machines->size() != 2 || age_of(host) < newest) continue;
       for (const wire::Machine& machine : *machines) partners.push_back(machine.name());
     }
     for (const Proposal& promise : folder(host).record.promises) {
-      if (promise.witnesses.size() != 2) continue;
+      if (promise.witnesses.size() != 2 || promise.number <= newest.first) continue;
       for (const auto& [witness, rack] : promise.witnesses) partners.push_back(witness);
     }
     std::erase(partners, host);
@@ -855,13 +861,15 @@ class Faults {
     const Duration since = world_.now();
     const auto has_committed = [&] { return store().commit_began > since; };
     if (world_.run_until(has_committed, kTimeout / 2)) return;
-    if (std::ranges::any_of(machines_, is_lone)) return rebuild_after_a_blackout();
+    if (std::ranges::any_of(machines_, is_lone) && asks_to_rebuild())
+      return rebuild_after_a_blackout();
     if (machines_ == hosts_.names()) return;
     const bool has_added_host = std::ranges::any_of(machines_, [this](const std::string& host) {
       return !store().listed_hosts.contains(host);
     });
     // An added host replaces one of a commit's two machines only at the operator's word.
-    if (has_added_host && store().machines == 2) return rebuild_after_a_blackout();
+    if (has_added_host && store().machines == 2 && asks_to_rebuild())
+      return rebuild_after_a_blackout();
     for (const std::string& host : machines_) hosts_.stop_launcher(host);
     options_.listed = machines_;
     launch(machines_, 1s);
@@ -869,6 +877,15 @@ class Faults {
     if (!is_only_waiting_for_lost_hosts())
       return hosts_.report("the store stays shut, but not for the hosts that were struck off");
     rebuild_after_a_blackout();
+  }
+
+  /// Whether the job advises --rebuild-ledger, although it waits for no host that is there.
+  bool asks_to_rebuild() {
+    const auto misses_only_disks = [this](const std::string& host) {
+      return hosts_.at(host).misses_disks && hosts_.at(host).awaited.empty();
+    };
+    return std::ranges::any_of(machines_, misses_only_disks) || is_only_waiting_for_lost_hosts() ||
+           store().obstacle.find("--rebuild-ledger") != std::string::npos;
   }
 
   bool is_only_waiting_for_lost_hosts() {

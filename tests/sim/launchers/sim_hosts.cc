@@ -209,6 +209,9 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
   void log(LogLevel, std::string_view message) override {
     hosts_.log(host_.name, message);
     constexpr std::string_view kWaits = "It waits for the launchers on ";
+    if (message.find("too few of the store's disks") == std::string_view::npos) return;
+    host_.misses_disks = message.find("Nothing of the store is left on") != std::string_view::npos;
+    host_.awaited.clear();
     if (const size_t at = message.find(kWaits); at != std::string_view::npos) {
       message.remove_prefix(at + kWaits.size());
       host_.awaited = message.substr(0, message.find('.'));
@@ -397,13 +400,17 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
       lacks_voter_since_.reset();
     }
     const Ledger::Tolerance tolerance = reading.fault_tolerance(int(job.size()));
+    std::set<std::string> machines;
+    for (const Launcher* other : job) machines.insert(other->host_.name);
+    if (tolerance == enough || machines != lacking_voter_) lacking_voter_.clear();
     if (tolerance == not_yet) return false;
     if (tolerance == enough || (tolerance == growing && !is_first_commit_)) {
       lacks_voter_since_.reset();
       return true;
     }
     if (!lacks_voter_since_) lacks_voter_since_ = loop_.now();
-    return job.size() < 3 || loop_.now() - *lacks_voter_since_ >= kVoterTimeout;
+    if (loop_.now() - *lacks_voter_since_ >= kVoterTimeout) lacking_voter_ = machines;
+    return job.size() < 3 || !lacking_voter_.empty();
   }
 
   /// As EtcdLedger does it.
@@ -562,6 +569,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
   bool is_first_commit_ = true;
   bool has_new_machines_ = true;
   std::optional<Time> lacks_voter_since_;
+  std::set<std::string> lacking_voter_;
   std::optional<LedgerAgent> agent_;
   Scope scope_;
 };
@@ -598,6 +606,7 @@ void Hosts::launch(const std::string& name, const LaunchOptions& options) {
                         options.rebuild ? " to rebuild it" : ""));
   host.error.clear();
   host.awaited.clear();
+  host.misses_disks = false;
   host.listed = options.listed;
   host.loop = &world_.new_loop();
   host.launcher = std::make_unique<Launcher>(*this, host, options);

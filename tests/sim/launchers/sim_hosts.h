@@ -37,6 +37,8 @@ struct Host {
   std::string error;
   /// The hosts that its last launcher has said an opening waits for, as in "a, b".
   std::string awaited;
+  /// Whether it has said that the opening lacks disks that are empty.
+  bool misses_disks = false;
   /// The --hosts of its last launcher.
   std::vector<std::string> listed;
 };

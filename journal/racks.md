@@ -47,7 +47,7 @@ One of two racks used to go on alone after a wait, and what it saved was lost wi
 | Keep a flag "has had two racks" on every disk | It needs a way to be cleared, and a rule for a host that is added in a second rack. |
 | **No generation whose machines share a rack commits. The opening judges which racks count.** | Chosen. Nothing is kept on the disks. |
 
-The opening goes by the listed hosts. A silent one is in the rack that it last worked in, and one that nobody knows is a rack by itself. So an opening in the middle of a job comes to the same verdict.
+The opening goes by the listed hosts. A silent one is in the rack that it last worked in, and one that nobody knows is a rack by itself. An opening in the middle of a job [keeps the verdict](bugs/drain-and-opening-turn-slurms-racks-off.md) on Slurm's racks.
 A rack that all listed hosts share says nothing, and is ignored. That is both how to do without racks, and how `--rebuild-ledger` goes on in one rack once the other is gone for good.
 
 A job with one host outside its other rack would stop at that host's loss, so such a start is refused. A job may still come to that by a loss or a drain, and `status` then says that it survives nothing.

@@ -80,11 +80,14 @@ void judge_racks(std::span<const wire::Offer> offers, const OpeningTerms& terms,
     return std::ranges::count(record.launches(), offer.launch()) != 0;
   });
 
-  MachineNames known = listed;
-  std::erase_if(known, [&](const std::string& host) { return !racks.knows(host); });
-  const MachineList hinted = racks.of(known);
-  record.set_counts_rack_hints(std::ranges::any_of(hinted, &wire::Machine::is_rack_a_hint) &&
-                               are_even_enough(hinted));
+  // A running job keeps its verdict, although drains and late hosts may have changed the shares.
+  if (is_starting) {
+    MachineNames known = listed;
+    std::erase_if(known, [&](const std::string& host) { return !racks.knows(host); });
+    const MachineList hinted = racks.of(known);
+    record.set_counts_rack_hints(std::ranges::any_of(hinted, &wire::Machine::is_rack_a_hint) &&
+                                 are_even_enough(hinted));
+  }
 
   // To give all hosts one rack is to do without racks. But merely to strike the other rack's hosts
   // off the list is not, while the last commit's are among the silent.

@@ -403,6 +403,9 @@ class Opening {
     if (!old.has_purpose() || !may_be_alive(latest, record.saved_run())) return;
     record.clear_earlier_launches();
     *record.mutable_launches() = old.launches();
+    record.set_counts_rack_hints(std::ranges::any_of(old.machines(), [](const auto& machine) {
+      return machine.is_rack_a_hint() && !machine.rack().empty();
+    }));
     record.set_run(old.run());
     *record.mutable_purpose() = old.purpose();
     record.set_has_job_committed(old.has_job_committed() ||

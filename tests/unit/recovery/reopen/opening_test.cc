@@ -135,6 +135,30 @@ TEST_F(Opening, ADrainedHostIsHeardIfAnOpeningMayHaveTakenItBack) {
   EXPECT_TRUE(plan("ab", "abc").record) << "the opening was only interrupted";
 }
 
+TEST_F(Opening, ARunningJobKeepsItsVerdictOnTheSchedulersRacks) {
+  // A drain has made the racks uneven, or even.
+  for (const std::string_view racks : {"1112", "1122"}) {
+    const bool did_count = racks == "1112";
+    record("abcd", 5, "abcd");
+    for (auto& [host, offer] : offers_) {
+      offer.set_launch(9);
+      offer.set_rack({racks[host - 'a']});
+      offer.set_is_rack_a_hint(true);
+      wire::LedgerCopy& ledger = *offer.mutable_disks(0)->mutable_ledger();
+      ledger.mutable_purpose();
+      ledger.add_launches(9);
+      ledger.add_drained("e");
+      for (wire::Machine& machine : *ledger.mutable_machines()) {
+        machine.set_is_rack_a_hint(true);
+        if (did_count) machine.set_rack({racks[machine.name()[0] - 'a']});
+      }
+    }
+    EXPECT_EQ(plan("abcd", "abcde").record.value().counts_rack_hints(), did_count);
+    for (auto& [host, offer] : offers_) offer.set_launch(10);
+    EXPECT_EQ(plan("abcd", "abcde").record.value().counts_rack_hints(), !did_count) << "a new job";
+  }
+}
+
 TEST_F(Opening, RenamedHostsStandForTheirDisks) {
   record("abc", 5, "abc");
   offers_ = {{'x', offers_['a']}, {'y', offers_['b']}, {'z', offers_['c']}};

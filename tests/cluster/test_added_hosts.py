@@ -1,9 +1,10 @@
 """A store must be found from --hosts, although hosts that are not listed have joined its job."""
 import re
+import signal
 import time
 
 import pytest
-from harness import EPOCHARRAY, copy_folder, wait_until
+from harness import EPOCHARRAY, copy_folder, send, wait_until
 from probed import Committing
 
 LISTED = [0, 1]
@@ -114,6 +115,11 @@ def test_a_list_of_one_rack_takes_added_hosts_only_of_that_rack(make_hosts, fold
         options = "--rack", rack, "--host", job.hosts.addresses[host]
         job.launch(host, among=LISTED, options=options)
     job.goes_on(0, 1, 2)
+    assert is_kept_out(job, 3, 0, 1, 2)
+    # It registers in the view change that this starts.
+    send(*job.hosts.pids(2, "commit_probe"), signal.SIGKILL)
+    for _ in range(3):
+        job.goes_on(0, 1, 2)
     assert is_kept_out(job, 3, 0, 1, 2)
 
 

@@ -218,7 +218,9 @@ class ChangingSite {
     const std::string victim = random_.pick(in_use_), rack = hosts_.at(victim).rack;
     hosts_.crash(victim);
     if (!is_mended() || random_.percent(30)) return;
-    const bool is_rack = !rack.empty() && group_by_rack(record().commit_machines()).size() >= 3;
+    // In a job that does without racks, that rack has every host.
+    const bool is_rack = !rack.empty() && rack != record().ignored_rack() &&
+                         group_by_rack(record().commit_machines()).size() >= 3;
     for (const std::string& host : in_use_) {
       if (host != victim && !(is_rack && hosts_.at(host).rack == rack)) continue;
       hosts_.crash(host);

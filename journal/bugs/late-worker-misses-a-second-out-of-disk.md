@@ -16,5 +16,5 @@ It withholds them until its program has caught up: at the first phase that is no
 
 **Tests.** `CaughtErrors.*` in tests/sim/directed, and tests/python/test_caught_errors.py.
 
-**Cost.** A worker that has missed a failure aborts one more attempt, just as it begins. Of more than 16 missed failures, the oldest arrive as `JobFailed`.
+**Cost.** A worker that has missed a failure aborts one more attempt, just as it begins. Of more than 16 missed failures, the oldest arrive without their messages, and of more than 1,024 as `JobFailed`.
 In a job that only reads, no commit divides the failures, so a restarted worker there still learns only of those before a phase that has ended.

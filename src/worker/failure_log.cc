@@ -10,19 +10,19 @@ namespace epocharray {
 namespace {
 
 constexpr size_t kMostKeptCauses = 1024;
-constexpr size_t kMostReportedCauses = 16;
+constexpr size_t kMostReportedMessages = 16;
 /// A failure that recurs by itself may keep a program from ever catching up.
 constexpr uint64_t kMostWithheld = 64;
 
-Cause forgotten_cause() {
-  return {ErrorKind::job_failed, "an attempt has failed, too long ago for its cause to be known"};
+Cause forgotten_cause(ErrorKind kind = ErrorKind::job_failed) {
+  return {kind, "an attempt has failed, too long ago for its cause to be known"};
 }
 
 Cause decode(const wire::Cause& cause) {
   if (cause.kind() > static_cast<uint32_t>(ErrorKind::job_failed)) throw Malformed("failure");
   Cause failure{static_cast<ErrorKind>(cause.kind()), cause.message()};
   if (failure.worth_retrying()) throw Malformed("failure");
-  return failure;
+  return failure.message.empty() ? forgotten_cause(failure.kind) : failure;
 }
 
 }  // namespace
@@ -51,11 +51,12 @@ wire::Failures FailureLog::since(Epoch epoch) {
   begin(epoch);
   wire::Failures failures;
   failures.set_count(count_ - first_of_epoch_);
-  const auto reported = std::min<size_t>({failures.count(), latest_.size(), kMostReportedCauses});
+  const auto reported = std::min<size_t>(failures.count(), latest_.size());
   for (size_t index = latest_.size() - reported; index < latest_.size(); ++index) {
     wire::Cause& cause = *failures.add_latest();
     cause.set_kind(static_cast<uint32_t>(latest_[index].kind));
-    cause.set_message(latest_[index].message);
+    // The kind alone decides which handler of the program gets it.
+    if (latest_.size() - index <= kMostReportedMessages) cause.set_message(latest_[index].message);
   }
   return failures;
 }

@@ -8,12 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kFailures = 12;
-
 /// In the second phase, the first worker fails many times with `kind`, while the last one is `busy`
 /// for so long in its first attempt. `fault` strikes the last worker as that phase begins.
 void expect_all_hear_all(ErrorKind kind, Duration busy,
-                         const std::function<void(Faults&, Node&)>& fault) {
+                         const std::function<void(Faults&, Node&)>& fault, size_t count = 12) {
   with_many_seeds({1, 1, 1}, [&](const Scenario& scenario) {
     size_t failures = 0;
     Duration busy_for = busy;
@@ -26,7 +24,7 @@ void expect_all_hear_all(ErrorKind kind, Duration busy,
         if (client.rank_info().rank == 2)
           co_await sleep(client.loop(), std::exchange(busy_for, {}));
         co_await rewrite(client);
-        if (client.rank_info().rank == 0 && failures < kFailures) {
+        if (client.rank_info().rank == 0 && failures < count) {
           ++failures;
           throw_error(kind, "the program will catch this");
         }
@@ -51,7 +49,7 @@ void expect_all_hear_all(ErrorKind kind, Duration busy,
     fault(faults, cluster.nodes.back());
     cluster.world.run_until([&] { return cluster.is_finished(); }, 200s);
     EXPECT_THAT(heard_by_commit, testing::SizeIs(3));
-    EXPECT_THAT(heard_by_commit, testing::Each(std::vector(kFailures, kind)));
+    EXPECT_THAT(heard_by_commit, testing::Each(std::vector(count, kind)));
     const Report report = cluster.finish();
     EXPECT_EQ(report.failure, "");
     return report.counts;
@@ -71,6 +69,11 @@ TEST(CaughtErrors, APausedWorkerGetsThoseThatItHasMissed) {
 TEST(CaughtErrors, ARestartedWorkerGetsThoseThatItHasMissed) {
   expect_all_hear_all(ErrorKind::out_of_disk, {},
                       [](Faults& faults, Node& node) { faults.crash(node, 5s); });
+}
+
+TEST(CaughtErrors, EachKeepsItsKindHoweverManyWereMissed) {
+  const auto crash = [](Faults& faults, Node& node) { faults.crash(node, 20s); };
+  expect_all_hear_all(ErrorKind::out_of_disk, {}, crash, 40);
 }
 
 }  // namespace

@@ -92,8 +92,15 @@ Task<bool> name_draft(SharedFolder& folder, std::string draft, std::string name)
   co_return is_named;
 }
 
+/// Whether an older release may have written this for a first `epocharray checkpoint` of a store on
+/// one host. Release 0.2.0, which let no files be shared, gave every checkpoint a run.
+bool passes_for_backup(const Manifest& old) {
+  return old.sequence() == 1 && old.head() == 0 && old.descent().number() == 0 &&
+         (old.run() == 0 || !old.may_be_shared());
+}
+
 /// Whether nothing shows that a job has used the folder, as after `epocharray checkpoint`. It then
-/// names no store. Release 0.2.0, which let no files be shared, gave every checkpoint a run.
+/// names no store.
 Task<bool> is_backup(SharedFolder& folder, const std::vector<std::string>& names) {
   if (std::ranges::any_of(names, is_name_of_mark)) co_return false;
   const std::vector<uint64_t> sequences = co_await list_sequences(folder);
@@ -104,7 +111,7 @@ Task<bool> is_backup(SharedFolder& folder, const std::vector<std::string>& names
     } catch (const DataUnavailable&) {
       continue;  // No restore passes over a damaged last one.
     }
-    if (each && (each->head() != 0 || (each->run() != 0 && each->may_be_shared()))) co_return false;
+    if (each && !each->is_backup() && !passes_for_backup(*each)) co_return false;
   }
   co_return true;
 }

@@ -138,6 +138,7 @@ wire::Run run_of(const Manifest& checkpoint) {
 
 void put_under_head(Manifest& manifest, uint64_t head) {
   manifest.set_head(head);
+  manifest.set_is_backup(head == 0);
   if (head != 0) manifest.add_required_features(kHeadsFeature);
 }
 

@@ -119,6 +119,33 @@ TEST_F(Heads, ABackupNamesNoStore) {
   EXPECT_TRUE(last().is_open);
 }
 
+TEST_F(Heads, AnOldFolderPassesForABackupOnlyWithOneCheckpointFromOneHost) {
+  for (const bool is_of_0_2 : {false, true}) {
+    for (const bool is_on_one_host : {false, true}) {
+      fs::remove(path_ / manifest_name(1));
+      fs::remove(path_ / manifest_name(2));
+      Manifest old = next_manifest(wire::Run::UNFINISHED, is_of_0_2 ? kRun : 0);
+      old.set_may_be_shared(!is_of_0_2);
+      old.mutable_descent()->set_number(is_on_one_host ? 0 : 1);
+      save(old);
+      EXPECT_EQ(last().is_open, !is_on_one_host);
+      old.set_sequence(2);
+      save(old);
+      EXPECT_TRUE(last().is_open);
+    }
+  }
+}
+
+TEST_F(Heads, BackupsThatSaySoNameNoStore) {
+  for (int count = 0; count < 2; ++count) {
+    Manifest backup = next_manifest(wire::Run::UNFINISHED, /*run=*/0);
+    backup.mutable_descent()->set_number(1);
+    put_under_head(backup, 0);
+    save(backup);
+  }
+  EXPECT_EQ(last().number, 0);
+}
+
 TEST_F(Heads, AConvertedFolderEndsInAManifestThatOlderReleasesRefuse) {
   save(next_manifest());
   EXPECT_TRUE(add_after(last(), {.is_open = true}));

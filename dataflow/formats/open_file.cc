@@ -44,7 +44,7 @@ class InputStamp {
  private:
   std::vector<std::string> leave_out_new_files(const Results& saved);
   bool take_saved_order(const Results& saved);
-  bool are_copies_equal(Job& job, bool speaks_for_its_copy) const;
+  bool are_copies_equal(Job& job, std::int64_t reader_of_own_copy) const;
   std::string describe() const;
   [[noreturn]] void throw_changed() const;
 
@@ -190,7 +190,7 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
   }
   if (saved.integer("least_digest") != digest) throw_changed();
   if (saved.integer("least_stamp") != saved.integer("greatest_stamp")) {
-    if (!are_copies_equal(job, is_known() && saved.integer(first_rank) == job.rank())) {
+    if (!are_copies_equal(job, is_known() ? saved.integer(first_rank) : -1)) {
       if (is_known()) throw UsageError(describe() + kCopiesDiffer);
       throw_changed();
     }
@@ -244,7 +244,7 @@ bool InputStamp::take_saved_order(const Results& saved) {
 
 /// One worker reads the whole of each copy. If that one has left, each other worker that uses its
 /// copy reads it afterwards.
-bool InputStamp::are_copies_equal(Job& job, bool speaks_for_its_copy) const {
+bool InputStamp::are_copies_equal(Job& job, std::int64_t reader_of_own_copy) const {
   struct Copy {
     std::uint64_t stamp, digest;
   };
@@ -253,7 +253,7 @@ bool InputStamp::are_copies_equal(Job& job, bool speaks_for_its_copy) const {
     return known ? *known : known.emplace(Copy{stamp_, digest_of_all_bytes(paths_)});
   };
   const Results saved = job.phase("compare the copies of the input", [&](Phase& phase) {
-    if (speaks_for_its_copy) phase.gather("copies", job.rank() + 1, own());
+    if (job.rank() == reader_of_own_copy) phase.gather("copies", job.rank() + 1, own());
     // So that there is one to compare with, whoever leaves.
     phase.for_each(1, [&](std::uint64_t) { phase.gather("copies", 0, own()); });
   });

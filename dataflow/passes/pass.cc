@@ -6,6 +6,7 @@
 
 #include "base/reduce.h"
 #include "dataflow/passes/exact_sum.h"
+#include "dataflow/passes/workers.h"
 
 namespace epocharray::dataflow {
 namespace {
@@ -23,7 +24,7 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
   std::uint64_t workers_per_shard = 1;
   const auto describe = [&] {
     workers_per_shard =
-        std::max<std::uint64_t>(1, std::llround(1.0 * job.size() / pass.schedule.shards()));
+        std::max<std::uint64_t>(1, std::llround(1.0 * worker_count(job) / pass.schedule.shards()));
     Items items{.count = chosen.size(),
                 .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
                 .by_machine = workers_per_shard > 1,

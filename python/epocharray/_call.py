@@ -312,7 +312,7 @@ class Call(contextlib.ExitStack):
         return _wording.with_arguments(line, self.command, has_job=self.job is not None)
 
     def _say(self, line: str) -> None:
-        if not self.quiet and (self.job is None or self.job.rank == 0):
+        if not self.quiet and (self.job is None or self.job._job.speaks()):
             print(line, file=sys.stderr, flush=True)
 
 

@@ -259,6 +259,12 @@ void bind_job(py::module_& module) {
            [](const Session& self) {
              return self.is_open() && detail::own_client().runtime().attempts().is_leader();
            })
+      // Unlike `rank`, this does not count as telling the program its rank.
+      .def("speaks",
+           [](Session& self) {
+             return self.call(
+                 [](Job&) { return detail::own_client().ask(&Worker::RankInfo::rank) == 0; });
+           })
       .def("fail", &Session::fail)
       .def("phase", run_phase)
       .def("loop", run_loop)

@@ -110,6 +110,33 @@ def test_a_rank_that_is_asked_for_after_a_loss_needs_no_replay(run, folder):
     assert has_all_parts(folder, 3, ["after"]) and job.stdout.count("it begins") == 1
 
 
+CALLS = "points = [(i, i * i % 7, i % 5) for i in range(99)]; ea.knn(job, points, k=2); " \
+        "ea.nbody(job, points, steps=1, dt=0.01, softening=0.1)"
+
+
+@pytest.mark.parametrize("cache, is_resumed", [("256MiB", False), ("16MiB", True)])
+def test_the_librarys_own_calls_keep_no_size_for_the_program(start, folder, cache, is_resumed):
+    def run(*options):
+        return start("run", "--workers", 4, "--machines", 2, "--cache", cache, "--dir", "store",
+                     "--max-restarts", 0, "--failure-timeout", 2, *options,
+                     "--", sys.executable, "program.py", env=ENVIRONMENT)
+
+    asks = f"job.rank == 0 and print('it begins'); {CALLS}; assert not os.path.exists('fail')"
+    source = LOSES_A_WORKER.format(asks=asks, asks_again="rank = size = 0")
+    (folder / "program.py").write_text(PREAMBLE + source)
+    if is_resumed:
+        (folder / "fail").touch()
+        assert run().wait(90) == 1
+        (folder / "fail").unlink()
+    run(*["--resume"] * is_resumed).succeeds(90)
+
+
+def test_the_librarys_own_calls_do_not_hide_an_old_rank(run, folder):
+    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again=CALLS + "; size = job.size")
+    run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
+    assert has_all_parts(folder, 3, ["after"])
+
+
 @pytest.mark.parametrize("rank, workers", [(0, 1), (3, 2)])
 def test_all_hosts_replay_the_end(make_hosts, launch, folder, rank, workers):
     (folder / f"die-after-{rank}").touch()

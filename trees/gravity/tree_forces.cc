@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <malloc.h>
 
+#include "dataflow/passes/workers.h"
 #include "trees/gravity/mesh/job_mesh.h"
 #include "trees/gravity/tuning.h"
 
@@ -87,7 +88,8 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
                    Solver::memory_bytes(), kAmpleSolverBytes);
     scratch_.emplace(job, bytes);
     if (heap_bytes > 0) reservation_.emplace(job, heap_bytes);
-    const std::uint64_t for_peers = kBytesPerPeer * (job.size() - 1) / job.threads();
+    const std::uint64_t for_peers =
+        kBytesPerPeer * (dataflow::worker_count(job) - 1) / job.threads();
     solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
     return;
   }

@@ -128,7 +128,8 @@ status=0
 on_each_node --output "$logs/%N.log" \
   epocharray run --workers-per-host "${WORKERS:-8}" --cache "${CACHE:-1GiB}" \
   --dir "$store" --checkpoint "$checkpoints" --run "${RUN:-batch}" "${options[@]}" \
-  --secret-file "$secret" --report "$logs/report.html" -- "$@" || status=$?
+  --secret-file "$secret" --report "$logs/report.html" \
+  --may-differ CACHE,CHECKPOINTS,RUN,STORE,WORKERS -- "$@" || status=$?
 
 # srun exits with its tasks' highest code, which may be that of a node that failed long ago.
 if ((status == 75)) || { ((status > 0)) && logs_say '^epocharray: stopped by SIGUSR1'; }; then

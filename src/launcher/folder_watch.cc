@@ -42,7 +42,8 @@ constexpr std::chrono::milliseconds kLeastRest{100};
 /// A file that is being written gives an event for each call.
 constexpr std::chrono::milliseconds kRestAfterEvents{2};
 /// What Python, Slurm and examples/job.sbatch write before the launcher starts, or after its end.
-constexpr const char* kNamesOfTools[] = {"__pycache__", "slurm-*.out", "epocharray-[0-9]*"};
+constexpr const char* kNamesOfTools[] = {"__pycache__", "slurm-*.out",
+                                         "epocharray-+([-0-9])?(.unsaved|.stores)"};
 
 /// Without links, and without a slash at its end.
 fs::path real_path(const fs::path& path) {
@@ -132,7 +133,7 @@ FolderWatch::~FolderWatch() {
 
 bool FolderWatch::is_left_out(const fs::path& path) const {
   const auto is_it = [&](const char* name) {
-    return fnmatch(name, path.filename().c_str(), 0) == 0;
+    return fnmatch(name, path.filename().c_str(), FNM_EXTMATCH) == 0;
   };
   return std::ranges::any_of(kNamesOfTools, is_it) || left_out_.contains(path) ||
          path.parent_path() == store_;

@@ -74,6 +74,21 @@ def test_a_cancelled_job_resumes_and_needs_neither_root_nor_io_uring(cluster, ri
     assert "sort: started" in cluster.output(first) and "sort: started" not in cluster.output(second)
 
 
+def test_a_job_goes_on_by_hand_with_other_settings_of_the_script(cluster, right_answers):
+    def submit_as_a_users_program(**variables):  # Our own commands compare no variables.
+        return cluster.run("sbatch", "--parsable", "job.sbatch", "sh", "-c", 'exec "$@"', "-",
+                           "epocharray", *MAIN_JOB, STORE=str(cluster.scratch / "store"),
+                           WORKERS="1", **variables)
+
+    first = submit_as_a_users_program(CACHE="16MiB")
+    wait_for_gravity(cluster, first)
+    cluster.run("scancel", first)
+    assert cluster.wait_for_end(first) == "CANCELLED"
+    second = submit_as_a_users_program(CHECKPOINTS=f"checkpoints-{first}", CACHE="24MiB")
+    assert cluster.wait_for_end(second) == "COMPLETED", cluster.output(second)
+    assert [result_of(cluster, second)[key] for key in ANSWERS] == right_answers
+
+
 def test_a_job_requeues_itself_and_goes_on_elsewhere(cluster, right_answers):
     job = cluster.run("sbatch", "--parsable", "--nodes", 2, "job.sbatch", "epocharray", *MAIN_JOB,
                       STORE=str(cluster.scratch / "store"), WORKERS="2", CACHE="16MiB")

@@ -228,7 +228,8 @@ def crash(job):
     job.wait(60)
 
 
-@pytest.mark.parametrize("change", ["new", "deep/new", "part", "deep/part", None])
+@pytest.mark.parametrize("change",
+                         ["new", "deep/new", "part", "deep/part", "epocharray-1.npy", None])
 def test_a_resume_after_a_crash_compares_a_folder(run, folder, data, change):
     crash(run(*PROGRAM, "data"))
     if change:
@@ -265,7 +266,7 @@ def test_a_folder_may_hold_the_store_the_logs_and_named_outputs(run, folder):
     words = "--checkpoint", "work/saved", *PROGRAM, "work/.", "--output=work/result"
     (folder / "work/part").touch()
     stop(run(*words, store="work/store"))
-    for name in "slurm-7.out", "result":
+    for name in "slurm-7.out", "epocharray-7-1", "epocharray-7.unsaved", "result":
         (folder / "work" / name).touch()
     finish(folder, run("--resume", *words, store="work/other"))
 
@@ -318,6 +319,15 @@ def test_a_named_run_is_resumed_only_with_its_variables(run, folder, store):
     stop(job)
     assert advice_of(run(*words, store=store + "2", MASS="1"))[1] == "MASS"
     finish(folder, run(*words, store=store + "2", MASS="2"))
+
+
+def test_what_slurms_plugins_set_for_a_step_refuses_no_requeue(run, folder):
+    def step(number):
+        names = "SLURM_JOB_ID", "PALS_APID", "PALS_SPOOL_DIR", "SLINGSHOT_VNIS"
+        return run("--run", "r", *PROGRAM, **dict.fromkeys(names, number))
+
+    stop(step("1"))
+    finish(folder, step("2"))
 
 
 def test_those_are_the_ones_on_which_its_first_hosts_agree(make_hosts, write, folder):

@@ -47,7 +47,8 @@ constexpr std::string_view kVariablesOfLogins =
     "MODULES_CMD MODULESHOME VIRTUAL_ENV_PROMPT "
     "*_API_KEY *_ACCESS_KEY* *PASSWORD *_SECRET *_TOKEN "
     "*_VISIBLE_DEVICES ENVIRONMENT GPU_DEVICE_ORDINAL HFI_NO_* HYDRA_* I_MPI_HYDRA_* IPATH_NO_* "
-    "OMPI_* ORTE_* PBS_* PMI_* PMIX_* PRTE_* SBATCH_* SLURM* SRUN_* ZE_AFFINITY_MASK";
+    "OMPI_* ORTE_* PALS_* PBS_* PMI_* PMIX_* PRTE_* SBATCH_* SLINGSHOT_* SLURM* SRUN_* "
+    "ZE_AFFINITY_MASK";
 /// A study could use these names too. So each is left out only where the variable before it shows
 /// that screen, LSF or Grid Engine has set it.
 constexpr std::pair<const char*, std::string_view> kVariablesOfTools[] = {

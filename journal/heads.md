@@ -51,4 +51,4 @@ The drafts gave it for nothing: a writer makes its draft, checks that its head i
 
 `stopped-LEDGER` names no checkpoint, so only its time shows that it followed all other work in the folder. It cannot show a later job of 0.3.0 on the same store that crashed before its first checkpoint.
 If that store's disks answer, they are ahead of the checkpoint, and do not give way.
-A folder with no mark whose checkpoints were all asked for by `epocharray checkpoint` looks just like a backup, and so does one of 0.2.0 without marks. Those name no store, and are restored as before.
+A folder with no mark and only a first checkpoint from one host looks just like a backup. It names no store, and is restored as before. [At first](checks-0.4-runs.md) any number of checkpoints passed.

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 /// The latest line comes last.
 constexpr const char* kStartsFile = "launcher.starts";
 constexpr size_t kMaxLines = 256;
+constexpr std::ptrdiff_t kMaxOldSuccesses = 32;
 constexpr size_t kMaxLeftBehind = 64;
 /// The workers' settings must fit into one variable of the environment.
 constexpr size_t kMaxBytesOfNames = 16 << 10;
@@ -139,6 +140,19 @@ bool repeats_a_success(const std::vector<Line>& earlier, const Line& now) {
   return std::ranges::adjacent_find(earlier, is_like_now) != earlier.end();
 }
 
+/// Adds the successes among `lines` to `kept`, as lines of no command. A worker's folder that was
+/// set aside may be put back, and then only such a line shows that its run is over.
+void keep_only_successes(const std::vector<Line>& lines, std::vector<Line>& kept) {
+  for (const Line& line : lines) {
+    const bool was_success =
+        line.fate == Fate::superseded && line.inputs.empty() && line.words == 0;
+    if (line.fate != Fate::succeeded && !was_success) continue;
+    if (std::ranges::count(kept, 0U, &Line::command) >= kMaxOldSuccesses)
+      kept.erase(std::ranges::find(kept, 0U, &Line::command));
+    kept.push_back({.launch = line.launch, .fate = Fate::succeeded});
+  }
+}
+
 /// Writes as many whole lines as there is room for. The file's own blocks take those that it had,
 /// whose fates may have changed, except on a file system that copies what it overwrites.
 void overwrite(const fs::path& path, std::span<const std::string> lines) {
@@ -177,7 +191,7 @@ bool note_start(const fs::path& folder, const std::vector<std::string>& program,
     const bool is_own = line.command == now.command;
     // A named run's later successes may be launches that had nothing to do.
     if (is_own && line.fate == Fate::succeeded && workers.front().command.name.empty())
-      earlier.clear();
+      keep_only_successes(std::exchange(earlier, {}), others);
     (is_own ? earlier : others).push_back(line);
   }
   std::vector<Line> known = others;

@@ -278,12 +278,13 @@ def test_a_store_runs_beside_the_job_that_its_copy_runs_on_another_port(stores, 
 def test_a_copy_on_other_hosts_leaves_the_original_as_it_is(make_hosts, folder, among):
     hosts = make_hosts(4)
 
-    def use(name):
-        hosts.folder = lambda host: folder / name / str(host)
+    def use(name, listed=(0, 1)):
+        """The parts keep their folders' names, so that the path changes alike on both hosts."""
+        hosts.folder = lambda host: folder / name / str(listed.index(host))
 
     use("store")
     passes(launch(hosts, [0, 1], write=1))
-    use("copy")
+    use("copy", among)
     (folder / "copy").mkdir()
     for original, host in enumerate(among):
         copy_folder(folder / f"store/{original}", hosts.folder(host))

@@ -93,11 +93,12 @@ class Host:
             "--", *(program or client)]))
         script = (f"mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id; "
                   f"ulimit -Sn 1024; ulimit -Hn {DESCRIPTORS}; exec {command}")
+        # The client names the folder, in which the hosts' disks and logs come and go.
+        may_differ = f"OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY,{self.cluster.folder}"
         environment = os.environ | {"OUTSIDE_SLEEP": str(self.sleep),
                                     "OUTSIDE_BAD_READS": str(self.bad_reads),
                                     "OUTSIDE_DELAY": str(delay_s),
-                                    "EPOCHARRAY_MAY_DIFFER":
-                                        "OUTSIDE_SLEEP,OUTSIDE_BAD_READS,OUTSIDE_DELAY"}
+                                    "EPOCHARRAY_MAY_DIFFER": may_differ}
         if sh(f"stat --file-system --format=%T {self.cluster.folder}").strip() == "overlayfs":
             environment["EPOCHARRAY_NO_MAPPED_WRITERS"] = "1"  # Or it is refused.
         environment["EPOCHARRAY_STORE_IN_MEMORY"] = "1"  # The images may be on tmpfs.

@@ -14,4 +14,9 @@ passes over two aborts at once, so the counts differed.
 
 **Test.** With either worker delayed, the first two failed, and now pass.
 
+**Once more,** in `coroutines_that_sync_and_recover`. Two of its three workers are enough to disagree on an attribute, so the third got the `UsageError` at its write,
+before its handler. The others were by then in the next step's sync, so the first guess was wrong: that the new `FailureLog` had given it one failure twice.
+With the third worker delayed, 0.3.0 fails in the same way. The program now has the barrier, and demands that very error in place of any.
+`a_worker_that_is_late_for_a_refused_sync` forces the other order, and checks that the error comes once.
+
 **Cost.** None.

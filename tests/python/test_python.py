@@ -86,6 +86,10 @@ def test_so_may_coroutines_that_call_sync(run):
     run("coroutines_that_sync_and_recover").succeeds()
 
 
+def test_a_late_worker_hears_of_a_refused_sync_once_and_at_its_next_call(run):
+    run("a_worker_that_is_late_for_a_refused_sync").succeeds()
+
+
 def test_a_write_that_names_no_attempt_fails_the_job_and_shows_the_remedy(run):
     job = run("task_that_names_no_attempt")
     assert job.wait(60) == 1 and "array 'x'" in job.cause and "phase.on(array)" in job.cause

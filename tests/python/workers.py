@@ -19,6 +19,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from pytest import raises
 
 import epocharray as ea
+from half_done import wait_for_all
 
 STAR = np.dtype([("id", "<u8"), ("position", ">f8", (3,)), ("name", "S5"), ("flag", "?")],
                 align=True)
@@ -760,7 +761,8 @@ def coroutines_that_sync_and_recover(job):
         if not fails:
             return job.sync()
         sums.attrs["rank"] = job.rank  # Workers that disagree roll the epoch back.
-        with raises(ea.Error):
+        wait_for_all(job)  # Two are enough for that, and the third would hear of it at its write.
+        with raises(ea.UsageError, match="different values"):
             job.sync()
         job.recover()
         with raises(ea.EpochAborted):
@@ -769,6 +771,28 @@ def coroutines_that_sync_and_recover(job):
     job.recover()
     for fails in False, True, False, True, False:
         asyncio.run(step(job.on(x), job.reductions(), fails))
+    assert_array_equal(x[:], 3)
+
+
+def a_worker_that_is_late_for_a_refused_sync(job):
+    """The last worker comes to its write only after the others have recovered."""
+    x = job.array("x", job.size, "i8")
+    is_late = job.rank == job.size - 1
+    job.recover()
+    for _ in range(3):
+        wait_for_all(job)
+        if is_late:
+            wait_for_all(job)
+        with raises(ea.UsageError, match="different values"):
+            x[job.rank] += 100
+            assert not is_late
+            job.attrs["rank"] = job.rank
+            job.sync()
+        job.recover()
+        if not is_late:
+            wait_for_all(job)
+        x[job.rank] += 1
+        job.sync()
     assert_array_equal(x[:], 3)
 
 

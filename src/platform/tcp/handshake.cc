@@ -11,6 +11,12 @@
 namespace epocharray::tcp {
 namespace {
 
+/// Keeps exit() from freeing OpenSSL's state, since the loop's thread may then be in a handshake.
+/// OpenSSL heeds this only before its first use, so it runs as the program is loaded.
+[[gnu::constructor]] void keep_openssl_at_exit() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
 constexpr std::array<char, 8> kMagic = {'E', 'P', 'O', 'C', 'H', 'A', 'R', 'R'};
 
 struct WireGreeting {

@@ -1,8 +1,6 @@
 """Openings at which the disks that answer agree on a commit that is not the store's last."""
 import shutil
 import signal
-import subprocess
-import time
 
 import pytest
 from harness import copy_folder, wait_until

@@ -1,17 +1,14 @@
 """Stores whose data has survived and whose ledger has not, with and without --rebuild-ledger."""
-import contextlib
 import itertools
 import json
 import shlex
 import shutil
 import signal
 import subprocess
-import time
 
 import pytest
 
-from harness import EPOCHARRAY, SANITIZED, TEST_PROGRAMS, copy_folder, send, wait_until
-from probed import Committing, Probed
+from harness import SANITIZED, TEST_PROGRAMS, copy_folder, wait_until
 from programs import KIB, command_line, environment
 from test_full_disks import mount  # A fixture.
 

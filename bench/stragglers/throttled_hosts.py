@@ -95,9 +95,10 @@ class ThrottledHosts(Hosts):  # type: ignore[misc]
     def limit_workers(self) -> None:
         """Gives new workers their hosts' processors. Launchers and etcd don't scale down."""
         for host, launcher in enumerate(self.launchers):
-            children = Path(f"/proc/{launcher.process.pid}/task/{launcher.process.pid}/children")
+            # Each of the launcher's threads lists only the children that it has started.
+            lists = Path(f"/proc/{launcher.process.pid}/task").glob("*/children")
             with contextlib.suppress(OSError):  # Any of them may have ended.
-                for pid in children.read_text().split():
+                for pid in " ".join(each.read_text() for each in lists).split():
                     if Path(f"/proc/{pid}/comm").read_text().strip() == "epocharray":
                         (self._groups["cpu", host] / "cgroup.procs").write_text(pid)
 

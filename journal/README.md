@@ -142,7 +142,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [promises-at-ac2ff59.md](promises-at-ac2ff59.md), [contradictions.md](contradictions.md) | Where the documents promised less than was asked, or disagreed |
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
 | [checks-0.4-stores.md](checks-0.4-stores.md), [checks-0.4-runs.md](checks-0.4-runs.md), [checks-0.4-inputs.md](checks-0.4-inputs.md) | Independent checks of the fixes after 0.3.0, and of the fault tests that changed with them |
-| [unmerged/](unmerged/README.md) | Two fixes that cost too much as they are |
+| [unmerged/](unmerged/README.md) | Work that is not in the product: queues and moves, weights, logs of forces, and two costly fixes |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |
 | [layout.md](layout.md) | Layers that a listing shows, a library for each use, and a log with levels |

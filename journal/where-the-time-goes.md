@@ -14,19 +14,28 @@ A machine has finished a phase when it has done its last item and sent its write
 
 ## On throttled pretend hosts, before any change for slow machines
 
-`bench/stragglers/run.py`, at c3110043: 16 hosts with 8 MB/s of link, 20 MB/s of disk and 0.2 cores each; 19.2 million points; the load, the sort and one step.
-One run each, while the real cores were crowded (a load of 40 on 32), so equal hosts took 68 s and not their usual 47, and the ratios are too kind.
+`bench/stragglers/run.py`, at 58d5dfd9: 16 hosts with 8 MB/s of link, 20 MB/s of disk and 0.2 cores each; 19.2 million points; the load, the sort and one step. One run each, with a third of the real cores idle.
 
-**The limit** is 19 s: a host sends 129 bytes for each of its 1.2 million points, at 8 MB/s. Its 2,700 ns of CPU a point take 16 s on 0.2 cores, and its writes 14 s.
+**The limit** is 20 s: a host sends 131 bytes for each of its 1.2 million points, at 8 MB/s. At about 2,700 ns and 240 written bytes a point, its processor needs 16 s, and its disk 14.
 
-| Case, s | Phase | Finished, s: half; 90%; last | Threads until the 90%, %: computing; reads; writes; others; sync | Longest standstill, s | The last one |
-|---|---|---|---|---|---|
-| One crawling connection, 139 | load | 6; 7; 49 | 41; 1; 40; 3; 14 | 40 | Its sender: the usual 7 items, and 83% of the time draining |
-| | sort | 20; 23; 24 | 4; 10; 47; 24; 15 | 0 | Like the rest |
-| | step | 42; 44; 59 | 34; 16; 7; 38; 5 | 16 | Its sender again: 13 items for 18, and 61% in writes and draining |
-| Two slow disks, 156 | load | 19; 46; 46 | 8; 1; 31; 0; 59 | 8 | Two hosts, with 58% draining |
-| | sort | 32; 36; 38 | 4; 15; 71; 1; 9 | 0 | 93% in writes |
-| | step | 50; 56; 56 | 19; 16; 54; 0; 12 | 7 | 63% in writes |
+| Case, s | Phase | Finished, s: half; 90%; last | Threads until the 90%, %: computing; reads; writes; others; sync | The last one |
+|---|---|---|---|---|
+| Equal hosts, 43 | load | 8; 9; 9 | 32; 6; 21; 3; 38 | Like the rest |
+| | sort | 10; 12; 12 | 2; 14; 58; 3; 23 | Like the rest |
+| | step | 17; 19; 20 | 37; 32; 14; 6; 10 | Like the rest |
+| One crawling connection, 267 | load | 7; 8; 45 | 36; 3; 21; 2; 38 | Its sender, draining for 86% of the time |
+| | sort | 118; 119; 161 | 0; 2; 7; 5; 86 | Its sender, for which a save waited too |
+| | step | 37; 39; 56 | 26; 15; 6; 48; 4 | Its sender: 12 items for 18, and 63% in writes and draining |
+| Two slow disks, 141 | load | 45; 46; 46 | 5; 1; 34; 0; 60 | Like the rest |
+| | sort | 30; 44; 44 | 1; 14; 51; 0; 33 | A slow one: 7 items for 12 |
+| | step | 43; 48; 48 | 18; 18; 54; 0; 10 | Like the rest |
 
+Two slow processors took 60 s. Over the ideal, these are 6.2 for the connection, 2.9 for the disks, and 1.27 for the processors.
 So a connection makes a tail, and slow disks make everybody wait for writes. In neither case do machines lack work or cores: the writes must be able to go elsewhere.
 **This is not yet the table of the full size.**
+
+## What we got wrong
+
+- The first runs, at c3110043, gave 68 s for equal hosts, 139 with the connection, 156 with the disks, and 85 with two lossy hosts. The real cores were crowded, and the rig had not found the workers to throttle their processors.
+- The table first took a machine for finished after its last item, and so missed the load's whole tail, in which the sender only drained.
+- Its longest standstill is judged by the phase's own peak of CPU time. In the sort above, which hardly computes, it says 10 s for a wait of over 100.

@@ -60,13 +60,14 @@ class Worker:
         return totals[after - 1] + part * (totals[after] - totals[after - 1])
 
     def finished_at(self, phase: "Phase") -> float | None:
-        """When it was first seen with all the items that it did. None if it had no part in it."""
+        """When it had done its items and sent its writes. None if it had no part in the phase."""
         seen = [(time, row) for time, row in zip(self.times, self.rows) if phase.has(row)]
         if not seen:
             return None
         finished = seen[0][0]
         for (_, before), (time, row) in itertools.pairwise(seen):
-            if int(row["items_done"]) not in (0, int(before["items_done"])):
+            keeps_draining = before["stage"] == row["stage"] == "draining"
+            if keeps_draining or int(row["items_done"]) not in (0, int(before["items_done"])):
                 finished = time
         if seen[-1][1]["stage"] not in ("computing", "draining"):
             return finished

@@ -15,7 +15,7 @@ def rows_of_tables(*files):
     return [line.strip("| ").split(" | ") for line in text.splitlines() if line.startswith("|")]
 
 
-def write_machine(path, name, busy_s, stolen=0.0):
+def write_machine(path, name, busy_s, stolen=0.0, drained_s=0):
     """It computes for `busy_s` of a phase of 100 s, of which it first waits 20 s for a write."""
     columns = runpy.run_path(RECORD)
     with path.open("w") as file:
@@ -25,10 +25,11 @@ def write_machine(path, name, busy_s, stolen=0.0):
             worked = min(now, busy_s)
             cpu_us = max(0, worked - 20) * (1 - stolen) * 1e6
             stolen_us = worked * stolen * 1e6
+            idle_stage = "draining" if now <= drained_s else "drained"
             state = {
                 "epoch": 5 + now // 50,
                 "phase": "sort 1/1" if now < 100 else "next",
-                "stage": "computing" if now < busy_s else "drained",
+                "stage": "computing" if now < busy_s else idle_stage,
                 "items_done": worked,
             }
             counters = {
@@ -54,6 +55,12 @@ def test_the_table_shows_the_tail_and_its_cause(folder):
     assert (threads, rates, standstill) == ("50; 0; 50; 0; 0", "0; 0; 8", "60")
     assert rows[5][:4] == ["sort", "slow", "95", "95 for 40"]
     assert rows[5][5].split("; ")[2] == "50"
+
+
+def test_a_machine_has_not_finished_while_its_writes_are_stuck(folder):
+    write_machine(folder / "stuck.csv", "stuck", busy_s=30, drained_s=80)
+    write_machine(folder / "sound.csv", "sound", busy_s=40)
+    assert rows_of_tables(*folder.glob("*.csv"))[5][:3] == ["sort", "stuck", "80"]
 
 
 def test_a_real_job_is_recorded(start, folder):

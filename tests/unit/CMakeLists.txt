@@ -63,7 +63,7 @@ ea_test(agent_test SOURCES ledger/agent/peer_table_test.cc ledger/agent/reconfig
 ea_test(health_test SOURCES cluster/health/judge_test.cc ledger/record/sick_leave_test.cc
         DEPENDS ea_health)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
-ea_test(ownership_test SOURCES cluster/ownership/layout_test.cc
+ea_test(ownership_test SOURCES cluster/ownership/herd_test.cc cluster/ownership/layout_test.cc
         cluster/ownership/ownership_map_test.cc DEPENDS ea_ownership ea_sim ea_ledger_record)
 ea_test(reopen_test COMPUTES SOURCES recovery/reopen/job_racks_test.cc recovery/reopen/opening_test.cc
         recovery/reopen/reopen_plan_test.cc DEPENDS ea_reopen)

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/malformed.h"
+#include "base/median.h"
 #include "base/run_list.h"
 
 namespace epocharray {
@@ -147,6 +148,9 @@ void Layout::amend(const wire::BlockReport& block_report) {
 
   const bool relieves = copies_ == 2 && std::ranges::any_of(members, &Roster::Member::times_filled);
 
+  std::vector<int64_t> all_held;
+  for (const Roster::Member& member : members) all_held.push_back(held(member.id));
+  usual_holding_ = median(std::move(all_held));
   room_ = Room(block_report, roster_, committed_.tally());
   Holdings holdings(block_report, roster_, committed_);
   RunWriter unavailable;
@@ -217,12 +221,10 @@ int64_t Layout::fair_share() const {
 }
 
 /// The measure by which repairs are spread over the workers. The next commit waits for the last
-/// repair. If the emptiest workers got all the new copies, the repairs would take many times as
-/// long, above all because the emptiest workers are often the slowest. So assigned repairs weigh
-/// more than held extents, except on a newcomer, which has to be filled in any case.
+/// repair, so a worker that holds little gets no more of them than the others. It may well be slow.
 int64_t Layout::burden(WorkerId worker) const {
-  const bool is_new = committed_.tally().held(worker) == 0;
-  return committed_.tally().held(worker) + (is_new ? 1 : kWeightOfRepair) * replaced_.held(worker);
+  return std::max(committed_.tally().held(worker), usual_holding_) +
+         kWeightOfRepair * replaced_.held(worker);
 }
 
 WorkerId Layout::choose_rebuilder(ExtentId extent, std::span<const WorkerId> candidates,

@@ -111,7 +111,8 @@ class Layout {
   bool has_damaged_copies_ = false;
   OwnershipMap amendments_;
   OwnershipMap spare_copies_;
-  Tally replaced_;  // By how much the amendments change the map's tally.
+  Tally replaced_;             // By how much the amendments change the map's tally.
+  int64_t usual_holding_ = 0;  // The median, before the amendments.
   std::string unavailable_;
   bool needs_rebuilding_ = false;
   bool relieves_full_disks_ = true;

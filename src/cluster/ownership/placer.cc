@@ -5,17 +5,17 @@
 #include <bit>
 #include <tuple>
 
+#include "base/median.h"
+
 namespace epocharray {
 namespace {
 
 /// A worker may own this much more than an even share of the arrays, plus a few extents.
 constexpr double kShareSlack = 1.25;
 constexpr double kExtraExtents = 4;
-/// A partner that holds between these multiples of the partners' mean gets an even share of the new
-/// backups. The aim is not to level the disks. A slow machine holds less than the others, because
-/// they have taken over some of its work. If it got more backups to make up for that, it would be
-/// slower still, and all would wait for it.
-constexpr double kLeastUsualHolding = 0.7;
+/// A worker gets an even share of the new copies unless it holds more than this multiple of what is
+/// usual. One that holds little gets no more than the others: every writer would make up the same
+/// deficit by itself, and the emptiest machine is often the slowest (journal/weights.md).
 constexpr double kMostUsualHolding = 1.1;
 /// A backup goes to a reader's machine only while that holds at most this much more than others.
 constexpr double kReaderSlack = 1.15;
@@ -149,12 +149,28 @@ WorkerId Placer::lighter_of_two() {
     const size_t step = 1 + loop_.random() % others;
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
-  const auto load = [&](WorkerId worker) {
-    return std::tuple(crowding(worker), limits_.is_slow(worker),
-                      layout_.held(worker) + chosen_.held(worker));
-  };
   const std::array drawn{another(), another()};
-  return choose_taker(layout_.roster(), drawn, WorkerId::none, ++choices_, load);
+  return least_loaded(drawn, WorkerId::none);
+}
+
+/// The median, which a few empty disks don't lower.
+double Placer::usual_holding(std::span<const WorkerId> workers) const {
+  std::vector<int64_t> holdings;
+  for (const WorkerId worker : workers) holdings.push_back(layout_.held(worker));
+  return static_cast<double>(median(std::move(holdings)));
+}
+
+/// The candidates take turns, except for those that are crowded or hold unusually much.
+WorkerId Placer::least_loaded(std::span<const WorkerId> candidates, WorkerId other_replica) {
+  // About as many workers are choosing each candidate at this moment as there are candidates.
+  const auto choosers = static_cast<double>(candidates.size());
+  const double most_usual = kMostUsualHolding * usual_holding(candidates);
+  const auto load = [&](WorkerId worker) {
+    const double excess = std::max(0.0, static_cast<double>(layout_.held(worker)) - most_usual);
+    return std::tuple(crowding(worker), limits_.is_slow(worker),
+                      excess + choosers * static_cast<double>(chosen_.held(worker)));
+  };
+  return choose_taker(layout_.roster(), candidates, other_replica, ++choices_, load);
 }
 
 /// Chooses a backup on the reader's machine, or returns none. It prefers one of the owner's
@@ -174,9 +190,8 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
     return layout_.held(worker) + weight * chosen_.held(worker);
   };
   WorkerId backup = WorkerId::none;
-  double mean_load = static_cast<double>(chosen_.owned(owner));
+  const double usual_load = usual_holding(partners) + static_cast<double>(chosen_.owned(owner));
   for (const WorkerId partner : partners) {
-    mean_load += static_cast<double>(layout_.held(partner)) / static_cast<double>(partners.size());
     if (!roster.same_machine(partner, reader)) continue;
     if (backup == WorkerId::none || load(partner) < load(backup)) backup = partner;
   }
@@ -186,8 +201,9 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
     const auto members = roster.members_on(machine);
     backup = members[roster.place_on_machine(owner) % members.size()].id;
   }
-  const bool has_room = !is_spared(backup) && static_cast<double>(load(backup)) <
-                                                  mean_load * kReaderSlack + kExtraExtents * weight;
+  const bool has_room =
+      !is_spared(backup) &&
+      static_cast<double>(load(backup)) < usual_load * kReaderSlack + kExtraExtents * weight;
   const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
   return is_allowed ? backup : WorkerId::none;
 }
@@ -224,20 +240,9 @@ WorkerId Placer::backup_for(WorkerId owner) {
   if (owner != self_) {
     for (WorkerId& partner : partners) partner = counterpart_beside(partner);
   }
-  // About as many workers are choosing each partner at this moment as this worker has partners.
-  const auto weight = static_cast<double>(partners.size());
-  double mean = 0;
-  for (const WorkerId partner : partners)
-    mean += static_cast<double>(layout_.held(partner)) / weight;
-  const auto load = [&](WorkerId worker) {
-    const auto held = static_cast<double>(layout_.held(worker));
-    const double usual = std::clamp(held, kLeastUsualHolding * mean, kMostUsualHolding * mean);
-    return std::tuple(crowding(worker), limits_.is_slow(worker),
-                      held - usual + weight * static_cast<double>(chosen_.held(worker)));
-  };
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());
-  return choose_taker(layout_.roster(), partners, owner, ++choices_, load);
+  return least_loaded(partners, owner);
 }
 
 }  // namespace epocharray

@@ -73,6 +73,8 @@ class Placer {
   Placement place_at(ExtentId extent, WorkerId owner, WorkerId reader = WorkerId::none);
   WorkerId backup_near(WorkerId owner, WorkerId reader);
   WorkerId lighter_of_two();
+  double usual_holding(std::span<const WorkerId> workers) const;
+  WorkerId least_loaded(std::span<const WorkerId> candidates, WorkerId other_replica);
   /// The worker on the partner's machine that has the same index there as this worker has on its
   /// own.
   WorkerId counterpart_beside(WorkerId partner) const;

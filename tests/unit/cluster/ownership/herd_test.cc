@@ -1,0 +1,111 @@
+// Hundreds of workers place copies at once, all from the same stale figures. No rule may send them
+// all to one machine.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "cluster/ownership/placer.h"
+#include "sim/world.h"
+#include "unit/rpc/large_roster.h"
+
+namespace epocharray {
+namespace {
+
+constexpr int kExtentsPerPair = 12;
+constexpr int kBuckets = 8;
+constexpr int kBucketExtents = 8;
+
+/// The parameter is the number of machines. One in eleven is *odd*: it is emptier or slower.
+class Herd : public testing::TestWithParam<int> {
+ protected:
+  static bool is_odd(WorkerId worker) { return raw(worker) % 11 == 0; }
+  WorkerId at(int rank) const { return roster_.members()[(rank + GetParam()) % GetParam()].id; }
+
+  void fill(int odd_extents_per_pair) {
+    for (const Roster::Member& owner : roster_.members()) {
+      for (const WorkerId partner : roster_.partners(owner.id)) {
+        const bool is_light = is_odd(owner.id) || is_odd(partner);
+        const uint64_t end = extents_ + (is_light ? odd_extents_per_pair : kExtentsPerPair);
+        if (end > extents_) map_.set({ExtentId{extents_}, ExtentId{end}, {owner.id, partner}});
+        extents_ = end;
+      }
+    }
+  }
+
+  /// Every worker writes some buckets. It has stolen a quarter of them, from the distances at which
+  /// thieves ask. Returns what the odd machines get on average, over what the others get.
+  double odd_share_of_pass() {
+    const Layout layout(map_, roster_, 2);
+    std::mt19937 random(1);
+    Tally placed;
+    for (int rank = 0; rank < GetParam(); ++rank) {
+      Placer placer(loop_, layout, at(rank), limits_);
+      for (int bucket = 0; bucket < kBuckets; ++bucket) {
+        const int distance = (1 << random() % 8) * (random() % 2 == 0 ? 1 : -1);
+        const WorkerId home = bucket % 4 == 0 ? at(rank + distance) : WorkerId::none;
+        for (int part = 0; part < kBucketExtents; ++part) {
+          const Placement placement = placer.choose(home, WorkerId::none, ExtentId{extents_++});
+          EXPECT_TRUE(layout.is_safe(placement));
+          placed.move({}, placement);
+        }
+      }
+    }
+    return odd_share([&](WorkerId worker) { return placed.held(worker); });
+  }
+
+  /// Also checks that no one machine gets far more than an even share.
+  double odd_share(const std::function<int64_t(WorkerId)>& copies_of) const {
+    double odd = 0, all = 0, most = 0;
+    for (const Roster::Member& member : roster_.members()) {
+      const auto copies = static_cast<double>(copies_of(member.id));
+      all += copies;
+      odd += is_odd(member.id) ? copies : 0;
+      most = std::max(most, copies);
+    }
+    EXPECT_LT(most, most_over_even_ * all / GetParam());
+    const int odd_machines = GetParam() / 11;
+    return (odd / odd_machines) / ((all - odd) / (GetParam() - odd_machines));
+  }
+
+  /// Of the copies that are rebuilt if a quarter of the extents have lost their backups.
+  double odd_share_of_repairs() {
+    OwnershipMap bereft;
+    const WorkerId lost{static_cast<uint16_t>(GetParam() + 1)};
+    map_.for_each([&](ExtentId extent, Placement placement) {
+      bereft.set(extent, raw(extent) % 4 == 0 ? Placement{placement.owner, lost} : placement);
+    });
+    Layout layout(bereft, roster_, 2);
+    layout.amend(report_);
+    return odd_share([&](WorkerId id) { return layout.held(id) - bereft.tally().held(id); });
+  }
+
+  sim::World world_{1};
+  Loop& loop_ = world_.new_loop();
+  const Roster roster_ = roster_of_machines(GetParam());
+  OwnershipMap map_;
+  uint64_t extents_ = 0;
+  Placer::Limits limits_{[] { return uint64_t{1} << 40; }, [] { return false; }};
+  wire::BlockReport report_;
+  double most_over_even_ = 2;
+};
+
+TEST_P(Herd, MachinesThatHoldLittleGetAnEvenShareOfNewCopies) {
+  fill(0);
+  EXPECT_NEAR(odd_share_of_pass(), 1, 0.1);
+}
+
+TEST_P(Herd, WritersWithoutRoomDoNotAllChooseTheEmptiest) {
+  fill(0);
+  limits_.disk_is_filling = [] { return true; };
+  EXPECT_NEAR(odd_share_of_pass(), 1, 0.1);
+}
+
+TEST_P(Herd, MachinesThatHoldLittleRebuildAnEvenShare) {
+  fill(0);
+  EXPECT_LT(odd_share_of_repairs(), 1.15);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Herd, testing::Values(400, 4000));
+
+}  // namespace
+}  // namespace epocharray

@@ -5,7 +5,8 @@ ea_library(membership
   DEPENDS ea_ledger_record)
 
 ea_library(health
-  SOURCES health/checkups.cc health/judge.cc health/timed_transfer.cc health/ward.cc
+  SOURCES health/checkups.cc health/judge.cc health/scales.cc health/timed_transfer.cc
+          health/ward.cc
   DEPENDS ea_ledger_record ea_store)
 ea_protobuf(ea_health health/health.proto)
 

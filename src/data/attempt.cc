@@ -43,7 +43,7 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                      return Placer::is_near_quota(store.bytes_in_use(), quota);
                    },
                .held_extents = [&store = durable_state.store()] { return store.held(); },
-               .is_slow = [&peers](WorkerId worker) { return peers.is_slow(worker); },
+               .weights = &peers.weights(),
                .is_filling = [&peers](WorkerId worker) { return peers.is_filling(worker); },
                .mean_extent_bytes = mean_extent_bytes(durable_state, peers.self())}),
       arbiter_(context, peers, layout, placer_, table_space_),

@@ -28,6 +28,17 @@ TrafficClass traffic_class_of(const wire::Request& request) {
   return TrafficClass::control;
 }
 
+/// None for the calls whose time says little about the peer's speed.
+std::optional<CallTimes::Kind> timed_kind_of(const wire::Request& request) {
+  if (request.has_write()) return CallTimes::Kind::write;
+  if (request.has_fetch_parts()) return CallTimes::Kind::small_read;
+  const wire::Fetch::Mode mode = request.fetch().mode();
+  // A relay's answer waits for its own fetch.
+  if (request.has_fetch() && mode != wire::Fetch::RELAY && mode != wire::Fetch::TREE)
+    return CallTimes::Kind::read;
+  return std::nullopt;
+}
+
 size_t bytes_on_wire(const Packet& packet) {
   return kFrameHeaderBytes + packet.head.size() + packet.payload.size();
 }
@@ -178,6 +189,9 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
   const int machine = roster_.member(peer).machine;
   const bool is_timed = !roster_.same_machine(peer, self_) && !waits_for_program(request);
   if (is_timed) machine_waits_.begin(machine);
+  std::optional<CallTimes::Timer> timer;
+  if (const auto kind = timed_kind_of(request); kind && is_timed)
+    timer.emplace(call_times_, machine, *kind);
   const Finally close([&] {
     if (is_timed) machine_waits_.end(machine);
     --health.open_calls;

@@ -7,9 +7,11 @@
 #include "io/context.h"
 #include "io/network.h"
 #include "io/task.h"
+#include "rpc/call_times.h"
 #include "rpc/cause.h"
 #include "rpc/machine_waits.h"
 #include "rpc/roster.h"
+#include "rpc/weights.h"
 #include "rpc/wire/convert.h"
 
 namespace epocharray {
@@ -77,11 +79,13 @@ class Peers {
 
   /// Of the calls to other machines that don't wait for the program there.
   const MachineWaits& machine_waits() const { return machine_waits_; }
-  /// A slow machine should get less data and work. This is only a hint, on which the members need
-  /// not agree.
-  bool is_slow(WorkerId worker) const { return slow_machines_[roster_.member(worker).machine]; }
-  void set_slow(int machine, bool is_slow) { slow_machines_[machine] = is_slow; }
-  /// Likewise for a worker that is near its quota, which should get no new copies.
+  CallTimes& call_times() { return call_times_; }
+  /// That of the worker's machine, from nearly 0 to 1. It is only a hint (rpc/weights.h).
+  float weight(WorkerId worker) const { return weights_[roster_.member(worker).machine].weight; }
+  bool is_slow(WorkerId worker) const { return weight(worker) < kSlowWeight; }
+  const Weights& weights() const { return weights_; }
+  void set_weights(Weights weights) { weights_ = std::move(weights); }
+  /// Whether the worker is near its quota, and should get no new copies. This is a hint too.
   bool is_filling(WorkerId worker) const { return filling_workers_.contains(worker); }
   void set_filling(std::set<WorkerId> workers) { filling_workers_ = std::move(workers); }
 
@@ -134,7 +138,8 @@ class Peers {
   Handler handle_own_;
   std::vector<Health> health_;  // By rank.
   MachineWaits machine_waits_{context_.loop, roster_.machines()};
-  std::vector<bool> slow_machines_ = std::vector<bool>(roster_.machines());
+  CallTimes call_times_{context_.loop, roster_.machines()};
+  Weights weights_{std::vector<Weights::Machine>(roster_.machines())};
   std::set<WorkerId> filling_workers_;
   Signal never_;
   Scope scope_;

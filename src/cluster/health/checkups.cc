@@ -5,6 +5,7 @@
 #include <bit>
 #include <numeric>
 
+#include "base/median.h"
 #include "cluster/health/judge.h"
 #include "cluster/health/timed_transfer.h"
 #include "cluster/ownership/placer.h"
@@ -25,12 +26,6 @@ constexpr size_t kMostNamed = 4;
 constexpr int kMostAwaited = 8;
 
 float seconds_in(Duration time) { return std::chrono::duration<float>(time).count(); }
-
-bool is_relieved(const Verdict& verdict, const std::string& machine) {
-  return std::ranges::any_of(verdict.charts(), [&](const Chart& chart) {
-    return chart.relief() > 0 && chart.sickness().machine() == machine;
-  });
-}
 
 /// A link whose single round trips are very slow has shown enough, and more would hold the job up.
 Task<float> bandwidth_to(Context& context, Network& network, std::string address,
@@ -75,24 +70,28 @@ Task<> Checkups::run() {
   // that is out returns with a clean chart.
   Verdict inherited;
   *inherited.mutable_writing_disk() = ward_.verdict().writing_disk();
-  inherited.set_mean_disk_fill(ward_.verdict().mean_disk_fill());
+  inherited.set_usual_disk_fill(ward_.verdict().usual_disk_fill());
   for (const Chart& chart : ward_.verdict().charts()) {
     if (find_sick_leave(ward_.ledger().record(), chart.sickness().machine()) == nullptr)
       *inherited.add_charts() = chart;
   }
   // Machines that one host emulates share all that could be slow.
-  const bool can_judge = peers_.roster().machines() >= kFewestMachines &&
-                         context_.settings.ledger_folder.empty() && ward_.processor() != nullptr;
-  follow(can_judge ? std::move(inherited) : Verdict());
+  const bool can_compare =
+      peers_.roster().machines() >= kFewestMachines && context_.settings.ledger_folder.empty();
+  can_compare ? follow(std::move(inherited), ward_.weights()) : follow({}, {});
+  if (!rounds_.parent()) scales_.emplace(peers_.roster(), ward_.weights());
 
-  const std::function<void(Part&, Part)> add = merge;
+  const std::function<void(Part&, Part)> add = [](Part& into, const Part& other) {
+    merge(into, other);
+    merge_delays(into, other);
+  };
   const std::function<Task<>(Part&)> judge_all = [this](Part& all) { return decide(all); };
-  if (!can_judge) co_return;
+  if (!can_compare) co_return;
   for (;;) {
     Part mine = co_await measure();
     const Part all =
         co_await rounds_.exchange(wire::Round::HEALTH, std::move(mine), add, judge_all);
-    follow(all.verdict());
+    follow(all.verdict(), all.weights());
     const Chart& removal = all.verdict().removal();
     if (all.verdict().has_removal() && speaks_against(removal.sickness().machine()))
       co_await take_out(removal, all.verdict().may_abort());
@@ -136,9 +135,12 @@ Task<Part> Checkups::measure() {
   vitals.set_disk_fill(float(store_.bytes_in_use()) / float(context_.settings.disk_bytes));
   if (Placer::is_near_quota(store_.bytes_in_use(), context_.settings.disk_bytes) ||
       (questions_.are_disks_equal() &&
-       Placer::fills_ahead(vitals.disk_fill(), ward_.verdict().mean_disk_fill())))
+       Placer::fills_ahead(vitals.disk_fill(), ward_.verdict().usual_disk_fill())))
     vitals.add_filling_workers(raw(peers_.self()));
-  co_return with_waits(std::move(vitals), seconds);
+  Part part = with_waits(std::move(vitals), seconds);
+  add_delays(part, peers_.call_times().take(period_of(context_.settings) / 2),
+             peers_.weights()[own_machine()], scramble(raw(peers_.self()) + scramble(++periods_)));
+  co_return part;
 }
 
 /// Takes one period.
@@ -210,16 +212,20 @@ uint64_t Checkups::network_bytes() const {
 
 Task<> Checkups::decide(Part& all) {
   const std::vector<Vitals> vitals(all.vitals().begin(), all.vitals().end());
+  *all.mutable_weights() = scales_->weigh(all);
   all.clear_vitals();
+  all.clear_delays();
   tell_of_long_wait(vitals);
-  Verdict& verdict = *all.mutable_verdict() = judge(ward_.verdict(), vitals, peers_.roster());
+  Verdict& verdict = *all.mutable_verdict();
+  if (ward_.processor() != nullptr) verdict = judge(ward_.verdict(), vitals, peers_.roster());
   verdict.clear_filling_workers();
-  float fill = 0;
+  std::vector<float> fills;
   for (const Vitals& machine : vitals) {
     verdict.mutable_filling_workers()->MergeFrom(machine.filling_workers());
-    fill += machine.disk_fill();
+    const auto workers = peers_.roster().members_on(static_cast<int>(machine.machine())).size();
+    fills.push_back(machine.disk_fill() / float(workers));
   }
-  verdict.set_mean_disk_fill(fill / float(peers_.roster().size()));
+  verdict.set_usual_disk_fill(median(std::move(fills)));
   co_return;
 }
 
@@ -234,19 +240,28 @@ void Checkups::tell_of_long_wait(std::span<const Vitals> vitals) {
                            describe_awaited(vitals, peers_.roster())));
 }
 
-void Checkups::follow(Verdict verdict) {
-  for (const Chart& chart : verdict.charts()) {
-    const std::string& name = chart.sickness().machine();
-    if (chart.relief() == 0 || is_relieved(ward_.verdict(), name)) continue;
-    if (!rounds_.parent()) context_.counters.add(Counter::machines_found_slow);
-    if (speaks_against(name) || chart.sickness().worker() == raw(peers_.self()))
-      context_.log(LogLevel::warning, describe(chart.sickness()) + "; it gets less data and work");
-  }
+void Checkups::tell_of(const wire::Sickness& sickness) {
+  if (!rounds_.parent()) context_.counters.add(Counter::machines_found_slow);
+  if (speaks_against(sickness.machine()) || sickness.worker() == raw(peers_.self()))
+    context_.log(LogLevel::warning, describe(sickness) + "; it gets less data and work");
+}
+
+void Checkups::follow(Verdict verdict, WeightList weights) {
   const Roster& roster = peers_.roster();
-  for (int machine = 0; machine < roster.machines(); ++machine) {
-    peers_.set_slow(
-        machine, is_relieved(verdict, roster.machine_name(roster.members_on(machine).front().id)));
+  std::vector<Weights::Machine> machines = by_machine(weights, roster);
+  for (const wire::Sickness& sickness : ward_.note(std::move(weights), roster)) tell_of(sickness);
+  for (const Chart& chart : verdict.charts()) {
+    const wire::Sickness& sickness = chart.sickness();
+    if (chart.relief() == 0) continue;
+    if (!ward_.has_been_relieved(sickness.machine())) tell_of(sickness);
+    // An exam may find what the job's calls don't show.
+    const WorkerId worker{static_cast<uint16_t>(sickness.worker())};
+    if (chart.strikes() == 0 || !roster.contains(worker)) continue;
+    Weights::Machine& machine = machines[roster.member(worker).machine];
+    machine = {std::min(machine.weight, weight_for(sickness.slowdown())),
+               sickness.part() == wire::Sickness::DISK};
   }
+  peers_.set_weights(Weights(std::move(machines)));
   std::set<WorkerId> filling;
   for (const uint32_t worker : verdict.filling_workers())
     filling.insert(WorkerId{static_cast<uint16_t>(worker)});

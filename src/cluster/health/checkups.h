@@ -7,9 +7,9 @@
 
 namespace epocharray::health {
 
-/// One member's part in finding sick machines, for one generation. In each period it measures its
-/// vitals, sends them up the sync tree to the judge, and does what the verdict asks. These rounds
-/// are apart from the syncs, so they go on when nothing commits.
+/// One member's part in finding slow machines, for one generation. In each period it measures its
+/// vitals and the delays of its calls, and sends them up the sync tree. The weights and the judge's
+/// verdict come down. These rounds are apart from the syncs, so they go on when nothing commits.
 class Checkups {
  public:
   /// What only the generation knows.
@@ -42,7 +42,8 @@ class Checkups {
 
   Task<> decide(Part& all);
   void tell_of_long_wait(std::span<const Vitals> vitals);
-  void follow(Verdict verdict);
+  void follow(Verdict verdict, WeightList weights);
+  void tell_of(const wire::Sickness& sickness);
   bool speaks_against(const std::string& machine) const;
   Task<> take_out(Chart chart, bool may_abort);
 
@@ -54,6 +55,8 @@ class Checkups {
   Rounds rounds_{context_, peers_};
   std::vector<Duration> machine_waits_;  // A bookmark in those of `peers_`.
   DiskWork disk_;
+  std::optional<Scales> scales_;  // On the root.
+  uint64_t periods_ = 0;
   Epoch epoch_{};
   uint32_t unsaved_periods_ = 0;
   // On the root: for how many of those some worker has only waited in a sync.

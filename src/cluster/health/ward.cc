@@ -8,6 +8,8 @@
 namespace epocharray::health {
 namespace {
 
+/// A machine is shown to operators once it has been slow for so long, until its weight is 1 again.
+constexpr uint32_t kSlowPeriodsToShow = 3;
 constexpr int kPeriodsBetweenTests = 5;
 /// A return that fails costs the job about ten periods, so each makes the next wait twice as long.
 constexpr int kPeriodsOut = 10;
@@ -26,12 +28,33 @@ void Ward::note(Verdict verdict) {
   }
 }
 
+std::vector<wire::Sickness> Ward::note(WeightList weights, const Roster& roster) {
+  weights_ = std::move(weights);
+  const std::set<std::string> before = std::exchange(of_low_weight_, {});
+  std::vector<wire::Sickness> found;
+  for (const Weight& weight : weights_) {
+    const WorkerId worker{static_cast<uint16_t>(weight.worker())};
+    if (!roster.contains(worker)) continue;
+    const std::string& name = roster.machine_name(worker);
+    if (weight.slow_periods() < kSlowPeriodsToShow && !before.contains(name)) continue;
+    of_low_weight_.insert(name);
+    wire::Sickness sickness;
+    sickness.set_machine(name);
+    sickness.set_worker(weight.worker());
+    sickness.set_part(weight.part());
+    sickness.set_slowdown(weight.slowdown());
+    if (ever_relieved_.insert_or_assign(name, sickness).second) found.push_back(sickness);
+  }
+  return found;
+}
+
 std::map<std::string, Ward::Patient> Ward::patients() const {
   std::map<std::string, Patient> patients;
   for (const auto& [name, sickness] : ever_relieved_) patients[name] = {sickness, State::recovered};
   for (const Chart& chart : verdict_.charts()) {
     if (chart.relief() > 0) patients[chart.sickness().machine()].state = State::relieved;
   }
+  for (const std::string& name : of_low_weight_) patients[name].state = State::relieved;
   for (const wire::SickLeave& leave : ledger_.record().sick_leaves()) {
     const Patient patient{leave.sickness(), leave.is_out() ? State::out : State::recovered};
     const std::string& name = leave.sickness().machine();
@@ -67,6 +90,8 @@ Task<> Ward::return_when_well(Store& store) {
       continue;
     }
     verdict_.Clear();
+    weights_.Clear();
+    of_low_weight_.clear();
     context_.log(LogLevel::info, fmt::format("machine {} is fast again, and rejoins", machine));
     const LedgerClient::Change change = [&](wire::LedgerRecord& record) {
       return end_sick_leave(record, machine);

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "cluster/health/health.pb.h"
+#include "cluster/health/scales.h"
 #include "io/network.h"
 #include "io/processor_gauge.h"
 #include "ledger/record/ledger_client.h"
@@ -20,7 +21,8 @@ class Ward {
     State state;
   };
 
-  /// Without a `processor`, no machine is judged. All workers of a job must agree on that.
+  /// Without a `processor`, machines are weighed but not judged. All workers of a job must agree on
+  /// that.
   Ward(Context& context, Network& network, LedgerClient& ledger, ProcessorGauge* processor)
       : context_(context), network_(network), ledger_(ledger), processor_(processor) {}
 
@@ -31,6 +33,12 @@ class Ward {
   /// Every worker keeps it, since any may be the next root.
   const Verdict& verdict() const { return verdict_; }
   void note(Verdict verdict);
+  /// The weights, which so outlast a view change.
+  const WeightList& weights() const { return weights_; }
+  /// Returns the machines that have now been slow for long enough to be shown as relieved, and had
+  /// never been shown before.
+  std::vector<wire::Sickness> note(WeightList weights, const Roster& roster);
+  bool has_been_relieved(const std::string& name) const { return ever_relieved_.contains(name); }
   /// Every machine that has been sick in this job, by name.
   std::map<std::string, Patient> patients() const;
 
@@ -49,6 +57,8 @@ class Ward {
   LedgerClient& ledger_;
   ProcessorGauge* processor_;
   Verdict verdict_;
+  WeightList weights_;
+  std::set<std::string> of_low_weight_;
   bool has_been_member_ = false;
   std::map<std::string, wire::Sickness> ever_relieved_;
 };

@@ -33,7 +33,9 @@ Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
     : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)), choices_(raw(self)) {}
 
 bool Placer::is_within_share(int64_t extents) const {
-  const double share = static_cast<double>(limits_.declared_extents()) / layout_.roster().stayers();
+  const double takers =
+      double{limits_.weights != nullptr ? limits_.weights->mean() : 1} * layout_.roster().stayers();
+  const double share = static_cast<double>(limits_.declared_extents()) / takers;
   return static_cast<double>(extents) < share * kShareSlack + kExtraExtents;
 }
 
@@ -64,14 +66,27 @@ Crowding Placer::crowding(WorkerId worker) const {
                                 .rounding_bytes = senders * room.most_extent_bytes()});
 }
 
+Weights::Machine Placer::machine_of(WorkerId worker) const {
+  if (limits_.weights == nullptr) return {};
+  return (*limits_.weights)[layout_.roster().member(worker).machine];
+}
+
+/// Whether its weight lets a worker have a copy that belongs there. A copy that stays on the
+/// writer's machine spares the link and the processor, so only a slow disk counts against it.
+bool Placer::is_quick_enough(WorkerId worker) const {
+  const Weights::Machine machine = machine_of(worker);
+  return (layout_.roster().same_machine(worker, self_) && !machine.has_slow_disk) ||
+         is_worth_using(machine.weight, scramble(raw(self_)) + raw(worker));
+}
+
 bool Placer::takes_copies() const {
-  return !layout_.roster().is_leaving(self_) && !crowding(self_) && !limits_.is_slow(self_);
+  return !layout_.roster().is_leaving(self_) && !crowding(self_) && is_quick_enough(self_);
 }
 
 /// Whether a program's wish for this worker is passed over. One writer may well send all of its
 /// extents to one owner, so only a small disk holds it to its part.
 bool Placer::is_spared(WorkerId worker) const {
-  return limits_.is_slow(worker) || limits_.is_filling(worker) ||
+  return !is_quick_enough(worker) || limits_.is_filling(worker) ||
          layout_.room().has_filled(worker) || (layout_.room().is_small(worker) && crowding(worker));
 }
 
@@ -85,8 +100,10 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
     chosen_.move({}, {preferred, self_});
     return {preferred, self_};
   }
+  if (preferred != WorkerId::none && !is_quick_enough(preferred))
+    passed_over_.move({}, {preferred});
   const bool has_room = has_room_for(layout_.owned(self_) + chosen_.owned(self_));
-  return place_at(extent, has_room ? self_ : lighter_of_two(), reader);
+  return place_at(extent, has_room ? self_ : other_owner(), reader);
 }
 
 /// Whether this worker may be the backup of an extent that it writes for `owner`. A copy that stays
@@ -141,7 +158,8 @@ Placement Placer::place_at(ExtentId extent, WorkerId owner, WorkerId reader) {
   return placement;
 }
 
-WorkerId Placer::lighter_of_two() {
+/// The less loaded of two that are drawn at random.
+WorkerId Placer::other_owner() {
   const auto members = std::span(layout_.roster().members()).first(layout_.roster().stayers());
   if (members.size() == 1) return self_;
   const size_t others = members.size() - (layout_.roster().is_leaving(self_) ? 0 : 1);
@@ -149,8 +167,11 @@ WorkerId Placer::lighter_of_two() {
     const size_t step = 1 + loop_.random() % others;
     return members[(layout_.roster().rank_of(self_) + step) % members.size()].id;
   };
-  const std::array drawn{another(), another()};
-  return least_loaded(drawn, WorkerId::none);
+  for (;;) {
+    const std::array drawn{another(), another()};
+    const WorkerId taker = least_loaded(drawn, WorkerId::none);
+    if (takes_its_turn(taker)) return taker;
+  }
 }
 
 /// The median, which a few empty disks don't lower.
@@ -160,6 +181,17 @@ double Placer::usual_holding(std::span<const WorkerId> workers) const {
   return static_cast<double>(median(std::move(holdings)));
 }
 
+/// A worker takes a copy that is offered to it with the probability of its weight. The next offer
+/// may go to the same worker, and will if all others are crowded. So a filling disk outranks speed.
+bool Placer::takes_its_turn(WorkerId worker) {
+  constexpr uint64_t kLots = 1024;
+  const float weight = machine_of(worker).weight;
+  EA_CHECK(weight >= kLeastWeight);
+  if (weight >= 1 || float(loop_.random() % kLots) < weight * kLots) return true;
+  passed_over_.move({}, {worker});
+  return false;
+}
+
 /// The candidates take turns, except for those that are crowded or hold unusually much.
 WorkerId Placer::least_loaded(std::span<const WorkerId> candidates, WorkerId other_replica) {
   // About as many workers are choosing each candidate at this moment as there are candidates.
@@ -167,8 +199,8 @@ WorkerId Placer::least_loaded(std::span<const WorkerId> candidates, WorkerId oth
   const double most_usual = kMostUsualHolding * usual_holding(candidates);
   const auto load = [&](WorkerId worker) {
     const double excess = std::max(0.0, static_cast<double>(layout_.held(worker)) - most_usual);
-    return std::tuple(crowding(worker), limits_.is_slow(worker),
-                      excess + choosers * static_cast<double>(chosen_.held(worker)));
+    const int64_t turns = chosen_.held(worker) + passed_over_.held(worker);
+    return std::tuple(crowding(worker), excess + choosers * static_cast<double>(turns));
   };
   return choose_taker(layout_.roster(), candidates, other_replica, ++choices_, load);
 }
@@ -229,9 +261,10 @@ WorkerId Placer::backup_of_stripe(ExtentId extent, WorkerId owner) {
   if (stripe_backups_.size() == kRememberedStripes) stripe_backups_.clear();
   const auto [stripe, is_new] =
       stripe_backups_.try_emplace({ExtentId{raw(extent) / length * length}, owner});
-  if (is_new || (stripe->second != WorkerId::none && crowding(stripe->second)))
-    stripe->second = backup_for(owner);
-  return stripe->second;
+  WorkerId& backup = stripe->second;
+  if (is_new || (backup != WorkerId::none && (crowding(backup) || !is_quick_enough(backup))))
+    backup = backup_for(owner);
+  return backup;
 }
 
 WorkerId Placer::backup_for(WorkerId owner) {
@@ -242,7 +275,10 @@ WorkerId Placer::backup_for(WorkerId owner) {
   }
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());
-  return least_loaded(partners, owner);
+  for (;;) {
+    const WorkerId taker = least_loaded(partners, owner);
+    if (takes_its_turn(taker)) return taker;
+  }
 }
 
 }  // namespace epocharray

@@ -8,6 +8,7 @@
 
 #include "cluster/ownership/layout.h"
 #include "io/loop.h"
+#include "rpc/weights.h"
 
 namespace epocharray {
 
@@ -20,8 +21,8 @@ class Placer {
     std::function<bool()> disk_is_filling;
     /// The extents of the last commit that are on this worker's disk.
     std::function<std::vector<ExtentId>()> held_extents = [] { return std::vector<ExtentId>(); };
-    /// Such a worker gets a new copy only if no other may have it.
-    std::function<bool(WorkerId)> is_slow = [](WorkerId) { return false; };
+    /// The machines' weights, which may change at any time. Without them all weigh 1.
+    const Weights* weights = nullptr;
     /// Whether a worker has lately said that its disk is filling. Even a slow worker is
     /// preferred to it, since a full disk stops the job.
     std::function<bool(WorkerId)> is_filling = [](WorkerId) { return false; };
@@ -34,12 +35,13 @@ class Placer {
     return bytes_in_use > Room::usable_part(quota_bytes);
   }
 
-  /// Whether a disk would be full well before the others. Both figures are parts of the quotas.
-  /// Counts of extents don't show that, since extents differ in size and grow after they are
-  /// placed.
-  static bool fills_ahead(float fill, float mean_fill) {
-    constexpr float kLeastFill = 0.5, kMostOverMean = 1.15;
-    return mean_fill > 0 && fill > std::max(kLeastFill, kMostOverMean * mean_fill);
+  /// Whether a disk would be full well before the others. Both figures are parts of the quotas, and
+  /// the usual one is a median: the empty disks of slow machines would lower a mean, until all
+  /// other disks seemed to be ahead. Counts of extents don't show the fill, since extents differ in
+  /// size and grow after they are placed.
+  static bool fills_ahead(float fill, float usual_fill) {
+    constexpr float kLeastFill = 0.5, kMostOverUsual = 1.1;
+    return usual_fill > 0 && fill > std::max(kLeastFill, kMostOverUsual * usual_fill);
   }
 
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.
@@ -65,6 +67,8 @@ class Placer {
   bool is_within_share(int64_t extents) const;
   bool has_room_for(int64_t extents) const;
   Crowding crowding(WorkerId worker) const;
+  Weights::Machine machine_of(WorkerId worker) const;
+  bool is_quick_enough(WorkerId worker) const;
   bool takes_copies() const;
   bool is_spared(WorkerId worker) const;
   bool may_back_up(WorkerId owner, bool is_asked);
@@ -72,8 +76,9 @@ class Placer {
   bool admit_machine(int machine);
   Placement place_at(ExtentId extent, WorkerId owner, WorkerId reader = WorkerId::none);
   WorkerId backup_near(WorkerId owner, WorkerId reader);
-  WorkerId lighter_of_two();
+  WorkerId other_owner();
   double usual_holding(std::span<const WorkerId> workers) const;
+  bool takes_its_turn(WorkerId worker);
   WorkerId least_loaded(std::span<const WorkerId> candidates, WorkerId other_replica);
   /// The worker on the partner's machine that has the same index there as this worker has on its
   /// own.
@@ -86,6 +91,9 @@ class Placer {
   const WorkerId self_;
   Limits limits_;
   Tally chosen_;
+  /// The copies that workers would have got but for their weights. They count as chosen, or a
+  /// machine whose weight comes back would get all copies until it had caught up.
+  Tally passed_over_;
   bool has_rationed_ = false;  // A backup has gone to a rationed disk in this epoch.
   uint64_t choices_;           // Varies the sample of `choose_taker`.
   /// By the first extent of each stripe that got a backup lately, and its owner.

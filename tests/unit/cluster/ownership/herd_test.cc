@@ -12,7 +12,6 @@ namespace epocharray {
 namespace {
 
 constexpr int kExtentsPerPair = 12;
-constexpr int kBuckets = 8;
 constexpr int kBucketExtents = 8;
 
 /// The parameter is the number of machines. One in eleven is *odd*: it is emptier or slower.
@@ -32,6 +31,15 @@ class Herd : public testing::TestWithParam<int> {
     }
   }
 
+  const Placer::Limits& weigh_odd(Weights::Machine odd) {
+    std::vector<Weights::Machine> machines;
+    for (const Roster::Member& member : roster_.members())
+      machines.push_back(is_odd(member.id) ? odd : Weights::Machine());
+    weights_ = Weights(std::move(machines));
+    limits_.weights = &weights_;
+    return limits_;
+  }
+
   /// Every worker writes some buckets. It has stolen a quarter of them, from the distances at which
   /// thieves ask. Returns what the odd machines get on average, over what the others get.
   double odd_share_of_pass() {
@@ -40,7 +48,7 @@ class Herd : public testing::TestWithParam<int> {
     Tally placed;
     for (int rank = 0; rank < GetParam(); ++rank) {
       Placer placer(loop_, layout, at(rank), limits_);
-      for (int bucket = 0; bucket < kBuckets; ++bucket) {
+      for (int bucket = 0; bucket < buckets_; ++bucket) {
         const int distance = (1 << random() % 8) * (random() % 2 == 0 ? 1 : -1);
         const WorkerId home = bucket % 4 == 0 ? at(rank + distance) : WorkerId::none;
         for (int part = 0; part < kBucketExtents; ++part) {
@@ -86,7 +94,9 @@ class Herd : public testing::TestWithParam<int> {
   uint64_t extents_ = 0;
   Placer::Limits limits_{[] { return uint64_t{1} << 40; }, [] { return false; }};
   wire::BlockReport report_;
-  double most_over_even_ = 2;
+  Weights weights_{std::vector<Weights::Machine>()};
+  int buckets_ = 8;
+  double most_over_even_ = 2.5;  // A pass is only a few stripes for each machine.
 };
 
 TEST_P(Herd, MachinesThatHoldLittleGetAnEvenShareOfNewCopies) {
@@ -103,6 +113,50 @@ TEST_P(Herd, WritersWithoutRoomDoNotAllChooseTheEmptiest) {
 TEST_P(Herd, MachinesThatHoldLittleRebuildAnEvenShare) {
   fill(0);
   EXPECT_LT(odd_share_of_repairs(), 1.15);
+}
+
+TEST_P(Herd, SlowMachinesGetLittleButWhatTheyWriteThemselves) {
+  fill(0);
+  weigh_odd({.weight = 0.1});
+  EXPECT_NEAR(odd_share_of_pass(), 0.45, 0.1);
+}
+
+TEST_P(Herd, SlowDisksGetAtMostTheirWeight) {
+  fill(kExtentsPerPair);
+  weigh_odd({.weight = 0.1, .has_slow_disk = true});
+  const double share = odd_share_of_pass();
+  EXPECT_GT(share, 0);  // Those few show when a disk is quick again.
+  EXPECT_LT(share, 0.1);
+}
+
+TEST_P(Herd, MachinesOfMiddlingWeightGetFewerBackupsAndKeepTheirBuckets) {
+  fill(kExtentsPerPair);
+  weigh_odd({.weight = 0.5, .has_slow_disk = true});
+  EXPECT_NEAR(odd_share_of_pass(), 0.75, 0.1);
+}
+
+TEST_P(Herd, SlowMachinesTakeTheCopiesOnceTheOtherDisksAreFilling) {
+  fill(0);
+  weigh_odd({.weight = 0.2, .has_slow_disk = true});
+  limits_.is_filling = [](WorkerId worker) { return !is_odd(worker); };
+  most_over_even_ = 2 * 11;
+  buckets_ = 1;
+  EXPECT_GT(odd_share_of_pass(), 100);
+}
+
+TEST_P(Herd, AMachineWhoseWeightComesBackDoesNotCatchUp) {
+  fill(kExtentsPerPair);
+  const Layout layout(map_, roster_, 2);
+  Tally placed;
+  for (int rank = 0; rank < GetParam(); rank += GetParam() / 400) {
+    Placer placer(loop_, layout, at(rank), weigh_odd({.weight = kLeastWeight}));
+    for (int extent = 0; extent < 240; ++extent) placer.choose({}, {}, ExtentId{extents_++ << 6});
+    weigh_odd({});
+    for (int extent = 0; extent < 24; ++extent)
+      placed.move({}, {placer.choose({}, {}, ExtentId{extents_++ << 6}).backup});
+  }
+  most_over_even_ = GetParam() / 100.0;
+  EXPECT_NEAR(odd_share([&](WorkerId worker) { return placed.held(worker); }), 1, 0.2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Herd, testing::Values(400, 4000));

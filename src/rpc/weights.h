@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/hash.h"
+
+namespace epocharray {
+
+/// A machine's *weight* is the part of an even share of the copies that it should get, from nearly
+/// 0 to 1. Weights are hints. The members need not agree on them, and no data's safety depends on
+/// one. cluster/health/scales.h measures them.
+constexpr float kLeastWeight = 0.02;
+/// A machine below this weight is *slow*, and leaves its work to the others.
+constexpr float kSlowWeight = 0.25;
+
+/// Whether to use a machine of this weight where another one would cost traffic: a program's choice
+/// of an owner, say. Always from twice kSlowWeight up, and never if the machine is slow. In between
+/// a growing part of the choosers do, so that they don't all change their minds at once. Each keeps
+/// its `lot`, so what it has begun on one machine stays there.
+inline bool is_worth_using(float weight, uint64_t lot) {
+  constexpr uint64_t kLots = 1024;
+  return float(scramble(lot) % kLots) < (weight / kSlowWeight - 1) * kLots;
+}
+
+/// Those of all machines, by their numbers in the roster.
+class Weights {
+ public:
+  struct Machine {
+    float weight = 1;
+    /// Otherwise its link or processor is the slow part, and its own disk is its quickest way.
+    bool has_slow_disk = false;
+  };
+
+  explicit Weights(std::vector<Machine> machines) : machines_(std::move(machines)) {
+    for (const Machine& machine : machines_) mean_ += machine.weight / float(machines_.size());
+  }
+
+  const Machine& operator[](int machine) const { return machines_[machine]; }
+  float mean() const { return mean_; }
+
+ private:
+  std::vector<Machine> machines_;
+  float mean_ = 0;
+};
+
+}  // namespace epocharray

@@ -23,6 +23,12 @@ inline bool is_worth_using(float weight, uint64_t lot) {
   return float(scramble(lot) % kLots) < (weight / kSlowWeight - 1) * kLots;
 }
 
+/// Whether a reader should pass over the replica of weight `near`, which it would usually ask, for
+/// the other one.
+inline bool should_read_elsewhere(float near, float other, uint64_t lot) {
+  return !is_worth_using(near / other, lot);
+}
+
 /// Those of all machines, by their numbers in the roster.
 class Weights {
  public:

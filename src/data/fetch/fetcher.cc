@@ -97,6 +97,23 @@ Task<Buffer> Fetcher::committed(BlockId block, Buffer into) {
   co_return sound;
 }
 
+bool Fetcher::avoids_own_disk(Placement placement) const {
+  return placement.backup != WorkerId::none && placement.includes(peers_.self()) &&
+         routes_.is_outweighed(peers_.self(), placement.other_than(peers_.self()));
+}
+
+Task<Buffer> Fetcher::quickest(BlockId block, Buffer into) {
+  const Placement placement = layout_.at(extent_of(block));
+  if (!avoids_own_disk(placement)) return committed(block, std::move(into));
+  return past_own_disk(block, placement.other_than(peers_.self()), std::move(into));
+}
+
+Task<Buffer> Fetcher::past_own_disk(BlockId block, WorkerId other, Buffer into) {
+  const bool is_there = co_await routes_.from_replica(other, block, into);
+  if (is_there) co_return into;
+  co_return co_await committed(block, into);
+}
+
 Task<Buffer> Fetcher::from_peers(BlockId block, Placement placement, Buffer into) {
   const Buffer found = co_await from_either_replica(block, placement, into);
   if (found) co_return found;
@@ -145,7 +162,8 @@ Task<Buffer> Fetcher::from_either_replica(BlockId block, Placement placement, Bu
 WorkerId Fetcher::nearest_replica(BlockId block) {
   const Placement placement = layout_.at(extent_of(block));
   if (!placement) return WorkerId::none;
-  return placement.includes(peers_.self()) ? peers_.self() : routes_.first_choice(placement);
+  const bool reads_own = placement.includes(peers_.self()) && !avoids_own_disk(placement);
+  return reads_own ? peers_.self() : routes_.first_choice(placement);
 }
 
 bool Fetcher::is_on_other_hosts(BlockId block) const {

@@ -25,6 +25,10 @@ class Fetcher {
   /// Throws DataUnavailable if no copy is sound.
   Task<Buffer> committed(BlockId block, Buffer into);
 
+  /// The same for the program, which is spared this worker's disk if that is slow. So this may
+  /// leave a corrupt copy there unnoticed.
+  Task<Buffer> quickest(BlockId block, Buffer into);
+
   /// The replica to ask first, which may be this worker. None if the block was never written.
   WorkerId nearest_replica(BlockId block);
   /// Whether the block has been written, and can only be had over the network.
@@ -39,6 +43,8 @@ class Fetcher {
   bool was_in_demand(BlockId block) const;
 
  private:
+  bool avoids_own_disk(Placement placement) const;
+  Task<Buffer> past_own_disk(BlockId block, WorkerId other, Buffer into);
   Task<Buffer> from_peers(BlockId block, Placement placement, Buffer into);
   Task<Buffer> from_either_replica(BlockId block, Placement placement, Buffer into);
   [[noreturn]] void throw_unavailable(BlockId block, Placement placement) const;

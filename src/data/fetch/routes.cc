@@ -1,5 +1,6 @@
 #include "data/fetch/routes.h"
 
+#include <cmath>
 #include <cstring>
 
 namespace epocharray {
@@ -26,14 +27,26 @@ Routes::Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_sta
       times_(peer_stats.times),
       stampedes_(peer_stats.stampedes) {}
 
-/// The owner, unless that is this worker, or the backup is on this machine or answers much sooner.
+bool Routes::is_outweighed(WorkerId replica, WorkerId other) const {
+  const Roster& roster = peers_.roster();
+  const bool is_here = roster.same_machine(replica, peers_.self());
+  if (is_here && !peers_.weights()[roster.member(replica).machine].has_slow_disk) return false;
+  return should_read_elsewhere(peers_.weight(replica), peers_.weight(other),
+                               scramble(raw(peers_.self())) + raw(replica));
+}
+
+/// The replica on this machine, or else the owner. But the other one, if that weighs much more or
+/// answers this worker much sooner.
 WorkerId Routes::first_choice(Placement placement) {
   const WorkerId self = peers_.self();
   const Roster& roster = peers_.roster();
   const auto [owner, backup] = placement;
   if (backup == WorkerId::none || backup == self) return owner;
-  if (owner == self || roster.same_machine(backup, self)) return backup;
-  if (roster.same_machine(owner, self) || !times_.should_avoid(owner, backup)) return owner;
+  if (owner == self) return backup;
+  if (roster.same_machine(backup, self)) return is_outweighed(backup, owner) ? owner : backup;
+  const bool may_compare_times = !roster.same_machine(owner, self) && !is_outweighed(backup, owner);
+  if (!is_outweighed(owner, backup) && !(may_compare_times && times_.should_avoid(owner, backup)))
+    return owner;
   context_.counters.add(Counter::owners_avoided);
   return backup;
 }
@@ -42,7 +55,12 @@ WorkerId Routes::first_choice(Placement placement) {
 /// first, and their answers serve all of their descendants, which need not hedge.
 Duration Routes::hedge_delay(const FetchContext& fetch_context) const {
   const WorkerId owner = fetch_context.placement.owner;
-  const Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
+  Duration delay = std::max(kMinHedgeDelay, times_.typical() * kHedgeAfterTypicalWaits);
+  // A hedge would go to the lighter replica, which is overloaded already. So it waits for longer.
+  if (const WorkerId backup = fetch_context.placement.backup; backup != WorkerId::none) {
+    const auto [lighter, heavier] = std::minmax({peers_.weight(owner), peers_.weight(backup)});
+    if (lighter < kSlowWeight * heavier) delay *= std::lround(heavier / lighter);
+  }
   if (!stampedes_.is_likely(owner, fetch_context.block)) return delay;
   return delay * Uplink::of(peers_.roster(), owner, peers_.self()).depth;
 }

@@ -73,6 +73,9 @@ class Routes {
 
   Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_stats);
 
+  /// Whether the weights say that `other` should be read in place of `replica`. A replica on this
+  /// machine is outweighed only for a slow disk, since the other is behind the same link.
+  bool is_outweighed(WorkerId replica, WorkerId other) const;
   /// The replica to ask first. It is this worker only if there is no other.
   WorkerId first_choice(Placement placement);
   /// How long to wait for the first replica before asking the other too.

@@ -86,11 +86,11 @@ bool MachineSharing::is_cached_near(BlockId block) const {
 Task<Buffer> MachineSharing::committed(BlockId block, Buffer into, Fetcher& fetcher) {
   const Placement placement = layout_->at(extent_of(block));
   if (neighbours_.empty() || !placement)
-    co_return co_await fetcher.committed(block, std::move(into));
+    co_return co_await fetcher.quickest(block, std::move(into));
 
   bool is_filled = co_await from_caches(block, into);
   if (is_filled) co_return into;
-  if (store_.holds(extent_of(block))) co_return co_await fetcher.committed(block, std::move(into));
+  if (store_.holds(extent_of(block))) co_return co_await fetcher.quickest(block, std::move(into));
   is_filled = co_await from_file(block, placement, into);
   if (is_filled) co_return into;
   if (Member* member = find_fetcher(block)) {
@@ -100,7 +100,7 @@ Task<Buffer> MachineSharing::committed(BlockId block, Buffer into, Fetcher& fetc
   }
   own_->list_fetch(block);
   const Finally remove_entry([&] { own_->remove_frame(block); });
-  co_return co_await fetcher.committed(block, std::move(into));
+  co_return co_await fetcher.quickest(block, std::move(into));
 }
 
 // ---- The neighbours' caches and files

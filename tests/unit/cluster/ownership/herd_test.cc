@@ -159,6 +159,23 @@ TEST_P(Herd, AMachineWhoseWeightComesBackDoesNotCatchUp) {
   EXPECT_NEAR(odd_share([&](WorkerId worker) { return placed.held(worker); }), 1, 0.2);
 }
 
+TEST_P(Herd, TheReadersOfSlowOwnersSpreadOverTheBackups) {
+  fill(kExtentsPerPair);
+  for (const auto& [weight, share] : {std::pair{0.1F, 0.02}, {0.375F, 0.5}, {0.5F, 1.0}}) {
+    weigh_odd({.weight = weight});
+    const auto weight_of = [&](WorkerId id) { return weights_[roster_.member(id).machine].weight; };
+    Tally asked;
+    map_.for_each([&](ExtentId extent, Placement placement) {
+      const auto [owner, backup] = placement;
+      const uint64_t reader = scramble(raw(extent)) % GetParam();
+      const bool avoids =
+          should_read_elsewhere(weight_of(owner), weight_of(backup), scramble(reader) + raw(owner));
+      asked.move({}, {avoids ? backup : owner});
+    });
+    EXPECT_NEAR(odd_share([&](WorkerId worker) { return asked.held(worker); }), share, 0.1);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, Herd, testing::Values(400, 4000));
 
 }  // namespace

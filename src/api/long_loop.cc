@@ -174,6 +174,7 @@ void LongLoop::begin_phase(Assignment assignment) {
       finished * (rank_info.rank + 1) / rank_info.size - finished * rank_info.rank / rank_info.size;
   loop_ = open_loop(client_, std::move(assignment));
   set_quota(finished);
+  look_at_weight();
   gate_.begin_phase();
 }
 
@@ -185,6 +186,12 @@ void LongLoop::set_quota(uint64_t finished) {
                : std::max<int64_t>(1, (most - finished) / client_.rank_info().size);
   quota_left_ = quota_ - under_way_;
   has_begun_item_ = false;
+}
+
+void LongLoop::look_at_weight() {
+  is_slow_ = client_.runtime().enter([](Worker& worker) {
+    return worker.generation_state() != nullptr && worker.generation_state()->is_slow();
+  });
 }
 
 void LongLoop::wait_until_save_is_due() {
@@ -209,6 +216,7 @@ void LongLoop::wait_until_save_is_due() {
 /// If the user has set a save interval, the costs of a save are left at 0, so that every poll finds
 /// a save due.
 wire::SavePoll LongLoop::poll(bool has_work) {
+  look_at_weight();
   const SaveGate::Times times = gate_.times();
   wire::SavePoll mine;
   mine.set_has_work(has_work);
@@ -265,7 +273,7 @@ void LongLoop::work() {
   const Finally leave_loop([] { SaveGate::leave(); });
   while (gate_.wait_for_turn()) {
     try {
-      if (items_.is_cpu_bound && !wait_for_core()) {
+      if (!may_begin_item()) {
         gate_.note_no_item();
         continue;
       }
@@ -291,9 +299,14 @@ std::optional<uint64_t> LongLoop::next_item() {
   return item;
 }
 
-bool LongLoop::wait_for_core() {
-  return client_.runtime().in_attempt<bool>(
-      monitoring::Use::others, [](Attempt& attempt) { return attempt.work().wait_for_core(); });
+/// Returns false after a short wait.
+bool LongLoop::may_begin_item() {
+  const auto wait = [this](Task<bool> (WorkQueue::*for_what)()) {
+    return client_.runtime().in_attempt<bool>(
+        monitoring::Use::others, [=](Attempt& attempt) { return (attempt.work().*for_what)(); });
+  };
+  if (is_slow_ && !wait(&WorkQueue::wait_for_thieves)) return false;
+  return !items_.is_cpu_bound || wait(&WorkQueue::wait_for_core);
 }
 
 void LongLoop::run_item(uint64_t item) {

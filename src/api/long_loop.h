@@ -44,6 +44,7 @@ class LongLoop {
   std::optional<uint64_t> next_item();
   /// A save frees nothing if only the items of the last save are under way.
   bool needs_room() const { return has_begun_item_ && quota_left_ <= quota_ / 2; }
+  void look_at_weight();
   void wait_until_save_is_due();
   wire::SavePoll poll(bool has_work);
   bool save();
@@ -51,7 +52,7 @@ class LongLoop {
   double cores_per_thread() const;
 
   void work();
-  bool wait_for_core();
+  bool may_begin_item();
   void run_item(uint64_t item);
 
   Client& client_;
@@ -74,6 +75,8 @@ class LongLoop {
   int64_t quota_ = 0;
   std::atomic<int64_t> quota_left_ = 0;       // The threads count it down.
   std::atomic<bool> has_begun_item_ = false;  // In this phase.
+  /// As of the last poll. So an item of any other machine costs no further call into the worker.
+  std::atomic<bool> is_slow_ = false;
   std::optional<Phase> phase_;  // The same for all attempts, since an item may outlast one.
 };
 

@@ -27,7 +27,8 @@ ea_library(accumulate
   DEPENDS ea_collectives ea_view)
 
 ea_library(stealing
-  SOURCES stealing/assignment.cc stealing/unfinished_items.cc stealing/work_queue.cc
+  SOURCES stealing/assignment.cc stealing/unfinished_items.cc stealing/victims.cc
+          stealing/work_queue.cc
   DEPENDS ea_rpc)
 
 ea_library(data SOURCES attempt.cc memory.cc DEPENDS ea_accumulate ea_stealing)

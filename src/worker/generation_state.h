@@ -74,6 +74,7 @@ class GenerationState {
   bool is_beginning() const { return is_beginning_; }
   bool allows_reads() const { return !is_syncing_ || reads_in_sync_ == Reads::go_on; }
   /// Whether a commit would have to wait for repairs, or for old leases to expire.
+  bool is_slow() const { return peers_.is_slow(peers_.self()); }
   bool is_recovering() const { return is_repairing() || steps_.awaits_stale_leases(); }
   bool is_repairing() const { return repairs_.repairer && repairs_.repairer->is_running(); }
   Task<> wait_for_repairs() const {

@@ -70,7 +70,8 @@ ea_test(reopen_test COMPUTES SOURCES recovery/reopen/job_racks_test.cc recovery/
 ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspection/store_test.cc
         DEPENDS ea_inspection)
 ea_test(updates_test COMPUTES SOURCES data/accumulate/updates_test.cc DEPENDS ea_accumulate)
-ea_test(stealing_test SOURCES data/stealing/assignment_test.cc DEPENDS ea_stealing)
+ea_test(stealing_test SOURCES data/stealing/assignment_test.cc data/stealing/victims_test.cc
+        DEPENDS ea_stealing)
 ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
         DEPENDS ea_commit)
 ea_test(setup_test SOURCES worker/setup_test.cc DEPENDS ea_worker)

@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/run_list.h"
+#include "data/stealing/victims.h"
 #include "epocharray/errors.hpp"
 
 namespace epocharray {
@@ -15,8 +16,6 @@ namespace {
 constexpr size_t kMaxRunsToGive = 1 << 16;
 using namespace std::chrono_literals;
 
-constexpr int kMaxSizeForAskingAll = 33;
-
 /// Two threads keep a core busy, since each also waits for blocks.
 constexpr int kThreadsToFillCore = 2;
 
@@ -24,42 +23,14 @@ constexpr int kThreadsToFillCore = 2;
 constexpr int kThreadsBeforeWaiting = 3;
 /// A worker waits for a core before each of its last few items.
 constexpr uint64_t kLastItems = 3;
-/// A worker that waits for a core pauses between polls, for the time that it has waited so far
-/// divided by this.
+/// A worker that waits for a core or for thieves pauses between polls, for the time that it has
+/// waited so far divided by this.
 constexpr int kWaitOverPause = 8;
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 200ms;
 
-/// Which other positions in a ring of `size` to ask: all of them in a small ring, and in a large
-/// ring those at distances of 1, 2, 4, ... That takes few connections, and work still spreads
-/// everywhere in a few steals.
-std::vector<int> places_to_ask(int own, int size) {
-  std::vector<int> places;
-  for (int distance = 1; 2 * distance <= size;
-       distance = size <= kMaxSizeForAskingAll ? distance + 1 : distance * 2) {
-    places.push_back((own + distance) % size);
-    if (2 * distance < size) places.push_back((own + size - distance) % size);
-  }
-  return places;
-}
-
-std::vector<WorkerId> neighbours_of(const Roster& roster, WorkerId thief) {
-  const auto members = roster.members_on(roster.member(thief).machine);
-  std::vector<WorkerId> victims;
-  for (const int place : places_to_ask(roster.place_on_machine(thief), std::ssize(members))) {
-    victims.push_back(members[place].id);
-  }
-  return victims;
-}
-
-/// The workers of other machines that have the same position on their machine as the thief.
-std::vector<WorkerId> counterparts_of(const Roster& roster, WorkerId thief) {
-  std::vector<WorkerId> victims;
-  for (const int machine : places_to_ask(roster.member(thief).machine, roster.machines())) {
-    const auto members = roster.members_on(machine);
-    victims.push_back(members[roster.place_on_machine(thief) % members.size()].id);
-  }
-  return victims;
+Duration pause_after(Duration waited) {
+  return std::clamp(waited / kWaitOverPause, kShortestPause, kLongestPause);
 }
 
 }  // namespace
@@ -72,6 +43,7 @@ void WorkQueue::open(Assignment assignment) {
   digest_ = scramble(digest_ + assignment.digest);
   exhausted_ = has_told_end_ = is_withdrawn_ = waits_for_cores_ = false;
   waiting_since_.reset();
+  yielding_since_.reset();
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = assignment.finished_before;
   ++loop_;
@@ -105,6 +77,7 @@ std::deque<Range> WorkQueue::withdraw() {
 }
 
 Task<std::optional<WorkQueue::Taken>> WorkQueue::take() {
+  yielding_since_.reset();
   ++takes_;
   while (items_.empty()) {
     if (exhausted_) {
@@ -145,15 +118,30 @@ Task<bool> WorkQueue::wait_for_core() {
     waiting_since_ = context_.loop.now();
     context_.counters.add(Counter::waits_for_core);
   }
-  const Duration waited = context_.loop.now() - *waiting_since_;
-  co_await sleep(context_.loop, std::clamp(waited / kWaitOverPause, kShortestPause, kLongestPause));
+  co_await sleep(context_.loop, pause_after(context_.loop.now() - *waiting_since_));
   co_return false;
+}
+
+/// Only workers that are not slow count, and those never wait for a slow one. So some worker always
+/// goes on.
+Task<bool> WorkQueue::wait_for_thieves() {
+  if (peers_.is_slow(peers_.self()) && !items_.empty()) {
+    std::vector<WorkerId> thieves = counterparts_of(peers_.roster(), peers_.self());
+    std::erase_if(thieves, [this](WorkerId thief) { return peers_.is_slow(thief); });
+    if (!yielding_since_) yielding_since_ = context_.loop.now();
+    const QueueSizes found = co_await poll(std::move(thieves));
+    if (found.at_work > 0 && yielding_since_) {
+      co_await sleep(context_.loop, pause_after(context_.loop.now() - *yielding_since_));
+      co_return false;
+    }
+  }
+  co_return true;
 }
 
 /// An item that is stolen from another machine brings its blocks over the network. Its output then
 /// lies apart from that of the adjacent items, which costs traffic in every later pass. So a thief
 /// asks its own machine first. And while its own machine's cores are busy anyway, it does not take
-/// the last item of another machine's worker. A slow machine takes none.
+/// the last item of another machine's worker, unless that is slow. A slow machine takes none.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
   QueueSizes found = co_await poll(neighbours_of(roster, peers_.self()));
@@ -161,7 +149,8 @@ Task<> WorkQueue::steal() {
     const uint64_t least_items =
         !waits_for_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
     found = co_await poll(counterparts_of(roster, peers_.self()));
-    if (found.most_items < least_items) found = {};
+    if (found.most_items > 0 && found.most_items < least_items && !peers_.is_slow(found.fullest))
+      found = {};
   }
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
@@ -196,7 +185,8 @@ Task<> WorkQueue::add_to(QueueSizes& sizes, WorkerId victim) {
   const wire::Stolen& state = answer.head.stolen();
   if (!state.is_idle()) ++sizes.at_work;
   if (state.is_idle() && state.count() > 0) ++sizes.waiting_with_items;
-  if (state.count() <= sizes.most_items) co_return;
+  const bool wins_tie = state.count() > 0 && peers_.is_slow(victim);
+  if (state.count() + (wins_tie ? 1 : 0) <= sizes.most_items) co_return;
   sizes.fullest = victim;
   sizes.most_items = state.count();
 }
@@ -224,7 +214,8 @@ Task<> WorkQueue::answer(Incoming call) {
   wire::Reply reply;
   // A worker whose queue was withdrawn for a save is not idle: its running items go on.
   const bool has_ended = (exhausted_ || closed_) && !is_withdrawn_;
-  reply.mutable_stolen()->set_is_idle(loop_ != steal.loop() || has_ended || waiting_since_);
+  reply.mutable_stolen()->set_is_idle(loop_ != steal.loop() || has_ended || waiting_since_ ||
+                                      yielding_since_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
     if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());

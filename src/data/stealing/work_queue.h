@@ -50,6 +50,10 @@ class WorkQueue {
   /// of its last few items nor steals. A slow machine then has few items under way when the fast
   /// machines run out of work, and they can steal the rest.
   Task<bool> wait_for_core();
+  /// The same for any items, on a slow machine. That leaves its items to the workers that may steal
+  /// them, for as long as one of those is at work. Only a loop whose workers all go on to its end
+  /// may call this.
+  Task<bool> wait_for_thieves();
 
   Task<> answer(Incoming call);
 
@@ -96,6 +100,7 @@ class WorkQueue {
   bool is_withdrawn_ = false;          // `withdraw` was called before this worker ran out of items.
   bool waits_for_cores_ = false;       // The loop calls `wait_for_core`.
   std::optional<Time> waiting_since_;  // Since when this worker has waited for a core.
+  std::optional<Time> yielding_since_;  // Likewise for thieves.
   Signal changed_;
 };
 

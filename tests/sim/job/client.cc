@@ -399,6 +399,11 @@ Task<bool> Client::wait_for_core() {
   co_return co_await in_attempt<bool>(call);
 }
 
+Task<bool> Client::wait_for_thieves() {
+  const auto call = [](Attempt& attempt) { return attempt.work().wait_for_thieves(); };
+  co_return co_await in_attempt<bool>(call);
+}
+
 Task<std::deque<Range>> Client::withdraw_items() {
   const auto call = [](Attempt& attempt) -> Task<std::deque<Range>> {
     co_return attempt.work().withdraw();

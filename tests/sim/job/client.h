@@ -81,6 +81,7 @@ class Client {
   Task<> open_loop(uint64_t count, std::function<int(uint64_t)> home);
   Task<std::optional<uint64_t>> take_item();
   Task<bool> wait_for_core();
+  Task<bool> wait_for_thieves();
   /// One phase of a loop that takes several. An item of it counts only once it is finished.
   Task<> open_long_loop(uint64_t count, const Assignment& assignment);
   void finish_item(uint64_t item) { uncommitted_->items_run.push_back(item); }

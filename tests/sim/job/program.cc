@@ -114,6 +114,10 @@ class LongLoop {
   Task<> work_until_save() {
     for (uint64_t left = client_.random().below(4) + 3 * saves_; left > 0; --left) {
       std::optional<uint64_t> item = std::exchange(suspended_, std::nullopt);
+      if (!item) {
+        const bool is_left_to_it = co_await client_.wait_for_thieves();
+        if (!is_left_to_it) continue;
+      }
       if (!item && items_.is_cpu_bound) {
         const bool has_core = co_await client_.wait_for_core();
         if (!has_core) continue;

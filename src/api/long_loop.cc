@@ -16,6 +16,8 @@ constexpr char kIsCheckable[] = "for_each.checkable";
 constexpr char kReads[] = "for_each.reads";
 
 constexpr int kPollsPerTimeout = 5;
+/// About so many phases count toward a worker's share of the quota.
+constexpr uint64_t kPhasesRemembered = 3;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -181,9 +183,13 @@ void LongLoop::begin_phase(Assignment assignment) {
 void LongLoop::set_quota(uint64_t finished) {
   const bool is_limited = items_.most_begun && items_.count <= Items::kMostForSaves;
   const uint64_t most = is_limited ? std::max(items_.most_begun(finished), finished) : items_.count;
-  quota_ = most >= items_.count
-               ? INT64_MAX
-               : std::max<int64_t>(1, (most - finished) / client_.rank_info().size);
+  const Worker::RankInfo& rank_info = client_.rank_info();
+  // The shares add up only if all workers take them from the same poll.
+  if (last_poll_.generation != rank_info.stamp.generation) last_poll_ = {};
+  quota_ = most >= items_.count ? INT64_MAX
+                                : quota_of(most - finished, rank_info.size,
+                                           last_poll_.own_items_begun, last_poll_.all_items_begun);
+  items_begun_ = items_begun_ - items_begun_ / kPhasesRemembered;
   quota_left_ = quota_ - under_way_;
   has_begun_item_ = false;
 }
@@ -221,6 +227,7 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   wire::SavePoll mine;
   mine.set_has_work(has_work);
   mine.set_needs_room(needs_room());
+  mine.set_items_begun(items_begun_);
   mine.set_threads(client_.loop_threads());
   mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
@@ -233,9 +240,11 @@ wire::SavePoll LongLoop::poll(bool has_work) {
       return worker.generation_state() != nullptr && worker.generation_state()->is_recovering();
     }));
   }
-  return client_.runtime().wait(
-      [&](Worker& worker) { return worker.poll(std::string(name_), mine); },
-      has_work ? monitoring::Use::computing : monitoring::Use::sync);
+  const wire::SavePoll all =
+      client_.runtime().wait([&](Worker& worker) { return worker.poll(std::string(name_), mine); },
+                             has_work ? monitoring::Use::computing : monitoring::Use::sync);
+  last_poll_ = {client_.rank_info().stamp.generation, mine.items_begun(), all.items_begun()};
+  return all;
 }
 
 double LongLoop::cores_per_thread() const {
@@ -295,6 +304,7 @@ std::optional<uint64_t> LongLoop::next_item() {
     return item;
   }
   has_begun_item_ = true;
+  ++items_begun_;
   if (needs_room()) gate_.hurry_saver();
   return item;
 }

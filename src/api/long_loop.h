@@ -19,8 +19,9 @@ namespace epocharray::detail {
 /// without this worker, and the new generation assigns the item to this worker again. So it still
 /// counts only once.
 ///
-/// Under Items::most_begun, each phase gives a worker an equal *quota* of items to begin. It asks
-/// for a save once half of the quota is used, and works on the other half meanwhile.
+/// Under Items::most_begun, each phase gives a worker a *quota* of items to begin, by how many it
+/// has lately begun. It asks for a save once half of the quota is used, and works on the other half
+/// meanwhile.
 class LongLoop {
  public:
   using Body = std::function<void(Phase&, uint64_t)>;
@@ -72,7 +73,13 @@ class LongLoop {
   Items items_;
   uint64_t loop_ = 0;
   int64_t under_way_ = 0;  // The items that were running when the phase began.
+  struct {
+    Generation generation{};
+    uint64_t own_items_begun = 0;
+    uint64_t all_items_begun = 0;
+  } last_poll_;
   int64_t quota_ = 0;
+  std::atomic<uint64_t> items_begun_ = 0;     // As in SavePoll.
   std::atomic<int64_t> quota_left_ = 0;       // The threads count it down.
   std::atomic<bool> has_begun_item_ = false;  // In this phase.
   /// As of the last poll. So an item of any other machine costs no further call into the worker.

@@ -22,6 +22,7 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_needs_room(into.needs_room() || other.needs_room());
   into.set_is_awaited(into.is_awaited() || other.is_awaited());
   into.set_aborts_per_s(std::max(into.aborts_per_s(), other.aborts_per_s()));
+  into.set_items_begun(into.items_begun() + other.items_begun());
   into.set_threads(into.threads() + other.threads());
   into.set_cores(into.cores() + other.cores());
   into.set_phase_s(into.phase_s() + other.phase_s());
@@ -50,6 +51,13 @@ bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
   return all.needs_room() || all.is_awaited() || idle_seconds_of_save(all) <= worth_of_save_s(all);
+}
+
+/// Each worker counts with one item more, so one that has begun none can work its way back.
+int64_t quota_of(uint64_t room, uint64_t workers, uint64_t own_items_begun,
+                 uint64_t all_items_begun) {
+  const uint64_t rest = room - std::min(room, workers);
+  return static_cast<int64_t>(1 + rest * (own_items_begun + 1) / (all_items_begun + workers));
 }
 
 }  // namespace epocharray

@@ -42,6 +42,19 @@ TEST(SavePoll, ALoopThatIsAbortedOnceAMinuteSavesSeveralTimesInOne) {
   }
 }
 
+TEST(SavePoll, QuotasFollowTheWorkDoneAndStayWithinTheRoom) {
+  EXPECT_EQ(quota_of(100, 10, 0, 0), 10);
+  EXPECT_EQ(quota_of(3, 10, 50, 50), 1);
+  for (const uint64_t workers : {400, 4000}) {
+    const uint64_t slow = workers / 4, all_begun = (workers - slow) * 30, room = workers * 20;
+    const uint64_t of_quick = quota_of(room, workers, 30, all_begun);
+    const uint64_t of_slow = quota_of(room, workers, 0, all_begun);
+    EXPECT_EQ(of_slow, 1);
+    EXPECT_GE(of_quick, 25);
+    EXPECT_LE(slow * of_slow + (workers - slow) * of_quick, room);
+  }
+}
+
 TEST(SavePoll, ARecoveryPutsOffEverySaveButTheLast) {
   wire::SavePoll all = poll_after(100, 0, 1), recovering;
   recovering.set_is_recovering(true);

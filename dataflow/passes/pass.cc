@@ -29,7 +29,8 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
                 .ahead = [&](std::uint64_t i) { expected[Phase::thread_index()] = chosen[i]; },
                 .by_machine = workers_per_shard > 1,
                 .is_cpu_bound = pass.is_cpu_bound,
-                .most_begun = pass.most_begun};
+                .most_begun = pass.most_begun,
+                .may_hand_back = pass.may_hand_back};
     if (pass.home) items.home = [&](std::uint64_t i) { return pass.home(chosen[i]); };
     return items;
   };

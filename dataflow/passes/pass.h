@@ -54,7 +54,8 @@ struct Pass {
   std::function<void(Phase& phase, int index)> release = nullptr;
   /// Runs after each of the schedule's phases, with the results so far and the share that is done.
   std::function<void(const PassResults& results, double done)> saved = nullptr;
-  bool is_cpu_bound = false;  ///< As in Items.
+  bool is_cpu_bound = false;   ///< As in Items.
+  bool may_hand_back = false;  ///< As in Items.
   /// As in Items, for a schedule of one phase.
   std::function<std::uint64_t(std::uint64_t saved)> most_begun = nullptr;
 };

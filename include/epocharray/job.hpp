@@ -57,6 +57,12 @@ struct Items {
   /// saves early to stay within that, but each worker may always have one item under way. It is
   /// called after each save, on the thread that calls `describe`.
   std::function<std::uint64_t(std::uint64_t saved)> most_begun = nullptr;
+  /// Lets a slow machine give up its items of a Job::for_each once most threads are idle. Their
+  /// next Phase::safepoint then throws EpochAborted, and after a save they start again on other
+  /// machines. That shortens a tail of long items (journal/weights.md). It is off since the epoch
+  /// is not rolled back: set it if an item that ends at a safepoint leaves nothing behind but
+  /// `repeatable` writes.
+  bool may_hand_back = false;
 
   /// A Job::for_each of more items runs as a single phase, whatever `most_begun` says.
   static constexpr std::uint64_t kMostForSaves = 1 << 20;

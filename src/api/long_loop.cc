@@ -163,6 +163,7 @@ Assignment LongLoop::assign_items() {
       std::exchange(epoch_, rank_info.stamp.epoch) == rank_info.stamp.epoch;
   const std::vector<uint64_t> kept =
       gate_.resume([&](uint64_t item) { return has_missed_none && assignment.has(item); });
+  handed_back_.clear();
   for (const uint64_t item : kept) assignment.remove(item);
   under_way_ = std::ssize(kept);
   client_.runtime().count(Counter::items_kept, kept.size());
@@ -214,7 +215,12 @@ void LongLoop::wait_until_save_is_due() {
     // If the poll is overdue, a machine has probably failed, so the threads pause. Whatever an item
     // wrote now would be rolled back, and the whole item would have to run again.
     gate_.pause_at(std::max(now(), due) + usual_period / 2);
-    if (is_save_due(poll(!has_run_out))) return;
+    const wire::SavePoll all = poll(!has_run_out);
+    // Only once, or an item that nobody steals would never end.
+    if (is_slow_ && items_.may_hand_back && is_at_tail(all) &&
+        !std::exchange(has_handed_back_, true))
+      gate_.hand_back_items();
+    if (is_save_due(all)) return;
     gate_.reopen();
   }
 }
@@ -228,6 +234,11 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   mine.set_has_work(has_work);
   mine.set_needs_room(needs_room());
   mine.set_items_begun(items_begun_);
+  mine.set_idle_threads(has_work ? 0 : client_.loop_threads());
+  {
+    const std::lock_guard lock(handed_back_mutex_);
+    mine.set_has_handed_back(!handed_back_.empty());
+  }
   mine.set_threads(client_.loop_threads());
   mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
@@ -261,6 +272,9 @@ bool LongLoop::save() {
                       monitoring::Use::others, [](Attempt& attempt) -> Task<std::deque<Range>> {
                         co_return attempt.work().withdraw();
                       })};
+  // These enter the queue only after the commit, since they may have written in this epoch.
+  std::ranges::copy(std::exchange(handed_back_, {}), std::back_inserter(kept.items));
+  std::ranges::sort(kept.items, {}, &Range::begin);
   if (before_sync_) gate_.run_before_sync([this] { before_sync_(*phase_); });
   if (kept.items.empty() && under_way.empty()) return false;
 
@@ -324,7 +338,17 @@ void LongLoop::run_item(uint64_t item) {
   const Finally stop_holding([] { Client::hold_contributions_in(nullptr); });
   Client::hold_contributions_in(&held);
   gate_.begin_item(item);
-  body_(*phase_, item);
+  try {
+    body_(*phase_, item);
+  } catch (...) {
+    if (!gate_.was_handed_back()) throw;
+  }
+  if (gate_.was_handed_back()) {
+    client_.runtime().count(Counter::items_handed_back, 1);
+    const std::lock_guard lock(handed_back_mutex_);
+    handed_back_.push_back({item, item + 1});
+    return gate_.hurry_saver();
+  }
   gate_.finish_item();
   Client::hold_contributions_in(nullptr);
   client_.contribute({}, [&](Contribution& to) { to.add(held.outcome()); });

@@ -19,6 +19,9 @@ namespace epocharray::detail {
 /// without this worker, and the new generation assigns the item to this worker again. So it still
 /// counts only once.
 ///
+/// A slow machine leaves its items to thieves. Under Items::may_hand_back it also gives up those
+/// that it has begun, once the others are idle. They return to its queue with the next save.
+///
 /// Under Items::most_begun, each phase gives a worker a *quota* of items to begin, by how many it
 /// has lately begun. It asks for a save once half of the quota is used, and works on the other half
 /// meanwhile.
@@ -84,7 +87,10 @@ class LongLoop {
   std::atomic<bool> has_begun_item_ = false;  // In this phase.
   /// As of the last poll. So an item of any other machine costs no further call into the worker.
   std::atomic<bool> is_slow_ = false;
-  std::optional<Phase> phase_;  // The same for all attempts, since an item may outlast one.
+  bool has_handed_back_ = false;
+  std::mutex handed_back_mutex_;    // Needless while no thread holds the gate.
+  std::vector<Range> handed_back_;  // In this phase.
+  std::optional<Phase> phase_;      // The same for all attempts, since an item may outlast one.
 };
 
 }  // namespace epocharray::detail

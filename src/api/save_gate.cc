@@ -166,12 +166,19 @@ void SaveGate::note_interrupted() {
 
 // ---- Phase's calls
 
+void SaveGate::end_if_handed_back(Thread& thread) {
+  if (!thread.should_hand_back) return;
+  thread.is_handed_back = true;
+  throw EpochAborted("this item is handed back, since its machine is slow");
+}
+
 void SaveGate::safepoint() {
   if (t_thread == nullptr || !t_thread->item) return;
   Thread& thread = *t_thread;
   SaveGate& gate = *thread.gate;
   Lock lock(gate.mutex_);
   if (!gate.is_clean(thread)) return;
+  end_if_handed_back(thread);
   const bool was_holding = thread.holds;
   gate.release(thread);
   if (!thread.is_in_overlap) {
@@ -193,7 +200,7 @@ bool SaveGate::safepoint(const std::function<void()>& release) {
   SaveGate& gate = *thread.gate;
   Lock lock(gate.mutex_);
   if (!gate.is_clean(thread)) return false;
-  if (!gate.is_pausing()) {
+  if (!gate.is_pausing() && !thread.should_hand_back) {
     gate.release(thread);  // A save could have begun here, and the times should show that.
     gate.hold(thread);
     return false;
@@ -201,7 +208,9 @@ bool SaveGate::safepoint(const std::function<void()>& release) {
   lock.unlock();
   release();
   lock.lock();
-  if (gate.is_clean(thread) && gate.is_pausing()) gate.wait_to_hold(lock, thread);
+  if (!gate.is_clean(thread)) return true;
+  end_if_handed_back(thread);
+  if (gate.is_pausing()) gate.wait_to_hold(lock, thread);
   return true;
 }
 
@@ -258,9 +267,19 @@ void SaveGate::begin_item(uint64_t item) {
   thread.item = item;
   thread.has_written = thread.has_written_in_epoch = false;
   thread.depends_on_generation = thread.has_overlapped = false;
+  thread.should_hand_back = thread.is_handed_back = false;
 }
 
 void SaveGate::finish_item() { hold_within_item(*t_thread); }
+
+bool SaveGate::was_handed_back() {
+  Thread& thread = *t_thread;
+  if (!thread.is_handed_back) return false;
+  hold_within_item(thread);
+  const Lock lock(mutex_);
+  if (!is_clean(thread)) throw EpochAborted("an item has written after it was handed back");
+  return true;
+}
 
 void SaveGate::end_item() {
   const Lock lock(mutex_);
@@ -354,6 +373,11 @@ std::vector<uint64_t> SaveGate::close() {
   state_ = State::closed;
   for_threads_.notify_all();
   return items_under_way();
+}
+
+void SaveGate::hand_back_items() {
+  const Lock lock(mutex_);
+  for (Thread& thread : threads_) thread.should_hand_back = thread.item.has_value();
 }
 
 void SaveGate::run_before_sync(const std::function<void()>& before_sync) {

@@ -26,6 +26,8 @@ namespace epocharray {
 /// did. That is safe because the item has read only data that the loop leaves unchanged, and those
 /// data are the same in every generation.
 ///
+/// A clean item can be *handed back*: it ends at its next safepoint, and stays unfinished.
+///
 /// Thread-safe. The calls about "this thread's item" do nothing on a thread that does not run the
 /// loop's items. A *helper* is such a thread that the program has started, perhaps to help an item.
 class SaveGate {
@@ -87,6 +89,9 @@ class SaveGate {
   void begin_item(uint64_t item);
   /// Waits until the item may count as finished, and returns with the gate held.
   void finish_item();
+  /// Call it after an item has returned or thrown. Returns whether the item was handed back, and
+  /// then holds the gate. Throws EpochAborted if the item has gone on to write in spite of that.
+  bool was_handed_back();
   void end_item();
   /// There is no item left for this thread in this phase.
   void note_ran_out();
@@ -114,6 +119,8 @@ class SaveGate {
   void reopen();
   /// Waits until no thread holds the gate, and returns the items that are under way.
   std::vector<uint64_t> close();
+  /// Hands back the items that are under way, as far as they reach a safepoint while clean.
+  void hand_back_items();
   /// Runs the program's `before_sync`, with the gate closed. Throws EpochAborted if a helper had to
   /// be let in meanwhile, which may have worked for an item that is under way.
   void run_before_sync(const std::function<void()>& before_sync);
@@ -148,11 +155,13 @@ class SaveGate {
     bool is_waiting = false;
     bool has_run_out = false;
     bool must_end = false;  // Whether its item must end.
+    bool should_hand_back = false;
     std::atomic<bool> is_in_overlap = false;
     // Only the thread itself changes these. Other threads look at them only while it waits.
     bool has_written = false;           // A write that may not be repeated.
     bool has_written_in_epoch = false;  // Any write.
     bool depends_on_generation = false;
+    bool is_handed_back = false;
     bool has_overlapped = false;  // Its latest item was still clean at the end of an overlap.
   };
   using Lock = std::unique_lock<std::mutex>;
@@ -164,6 +173,7 @@ class SaveGate {
   void release(Thread& thread);
   void wait_to_hold(Lock& lock, Thread& thread);
   void hold_within_item(Thread& thread);
+  static void end_if_handed_back(Thread& thread);
   void note_helper();
   void admit_waiting_threads();
   void end_items(Lock& lock, const std::function<bool(const Thread&)>& may_stay);

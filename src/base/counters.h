@@ -57,7 +57,7 @@ namespace epocharray {
   X(early_suspicions) X(false_alarms) X(leases_lengthened)                                        \
   X(old_lease_waits) X(snapshots_installed) X(extents_repaired) X(max_repair_ms) X(seals_reused)   \
   X(exclusions) X(join_requests) X(liveness_probes_unanswered) X(generations_joined) X(generations_blocked)   \
-  X(machines_unreached) X(frames_kept) X(suspect_disks) X(items_kept)
+  X(machines_unreached) X(frames_kept) X(suspect_disks) X(items_kept) X(items_handed_back)
 // clang-format on
 
 enum class Counter {

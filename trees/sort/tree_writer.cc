@@ -210,6 +210,7 @@ void TreeWriter::write(Phase& phase, std::uint64_t bucket, std::span<const Point
 }
 
 PassResults TreeWriter::run(Pass pass) {
+  pass.may_hand_back = true;
   PassResults results = migration_.run(std::move(pass));
   tree_.migration = migration_.result();
   const std::uint64_t nodes = results.integer("nodes", Reduce::sum) + tree_.buckets.count() - 1;

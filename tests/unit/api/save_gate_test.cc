@@ -244,6 +244,45 @@ TEST_F(SaveGateTest, AReadUnderTheProgramsLockDoesNotDeadlockWithARecovery) {
   EXPECT_THAT(resume(), IsEmpty());
 }
 
+TEST_F(SaveGateTest, OnlyACleanItemIsHandedBackAndItMayNotWriteAfterwards) {
+  std::latch begun(4), told(1);
+  const auto item = [&](const Item& before, const Item& expect) {
+    return [&, before, expect] {
+      before();
+      begun.count_down();
+      told.wait();
+      expect();
+    };
+  };
+  const Item write = [&] { gate.before_write(); };
+  start({item(write,
+              [&] {
+                SaveGate::safepoint();
+                EXPECT_FALSE(gate.was_handed_back());
+              }),
+         item([&] { SaveGate::repeatable(write); },
+              [&] {
+                bool has_released = false;
+                EXPECT_THROW(SaveGate::safepoint([&] { has_released = true; }), EpochAborted);
+                EXPECT_TRUE(has_released && gate.was_handed_back());
+              }),
+         item([] {},
+              [&] {
+                EXPECT_THROW(SaveGate::overlap([] {}), EpochAborted);
+                EXPECT_TRUE(gate.was_handed_back());
+              }),
+         item([] {},
+              [&] {
+                EXPECT_THROW(SaveGate::safepoint(), EpochAborted);
+                write();
+                EXPECT_THROW(gate.was_handed_back(), EpochAborted);
+              })});
+  begun.wait();
+  gate.hand_back_items();
+  told.count_down();
+  finish();
+}
+
 TEST_F(SaveGateTest, NorWithADescribeThatTakesThatLock) {
   std::mutex programs;
   start({[&] {

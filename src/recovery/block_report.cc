@@ -111,6 +111,7 @@ Task<wire::BlockReport> exchange_block_reports(Rounds& rounds, const OwnershipMa
   wire::BlockReport::Disk& disk = *mine.add_disks();
   disk.set_worker(raw(self));
   disk.set_capacity_bytes(space.capacity_bytes);
+  disk.set_lacking_weight_percent(static_cast<uint32_t>(100 * (1 - space.weight)));
   disk.set_used_bytes(held.empty() ? 0 : space.used_bytes);
   return exchange(rounds, wire::Round::BLOCK_REPORT, std::move(mine));
 }

@@ -25,6 +25,7 @@ struct DiskSpace {
   uint64_t capacity_bytes = 0;  ///< As `room_of`.
   uint64_t used_bytes = 0;
   uint32_t block_bytes = 0;
+  float weight = 1;  ///< Of its machine.
 };
 
 /// Tells everyone how each member's disk differs from the map. `held` are the extents that this one

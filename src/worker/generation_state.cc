@@ -60,8 +60,8 @@ void GenerationState::start(Time confirmed) {
   down_replicas_.note_members(roster_);
   if (rounds_.parent()) scope_.spawn(watch(*rounds_.parent()));
   for (const WorkerId child : rounds_.children()) scope_.spawn(watch(child));
+  scope_.spawn(checkups_.run());  // It sets the weights, which the block report needs.
   scope_.spawn(assemble(ledger_.record()));
-  scope_.spawn(checkups_.run());
 }
 
 void GenerationState::abort(Cause cause) {
@@ -201,7 +201,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   const Epoch began_at = durable_state_.note_job_began_by(Epoch{record.commit_epoch()});
   const DiskSpace space{
       room_of(store, roster_, self(), context_.settings.disk_bytes, observer_.free_disk_bytes()),
-      store.bytes_in_use(), last_commit.block_bytes()};
+      store.bytes_in_use(), last_commit.block_bytes(), peers_.weight(self())};
   const wire::BlockReport holdings =
       co_await exchange_block_reports(rounds_, last_commit.map(), held, self(), is_old, began_at,
                                       space, observer_.failures.since(stamp().epoch));

@@ -94,8 +94,24 @@ TreeWriter::TreeWriter(Job& job, Tree tree, const std::string& previous,
 /// they would be an island, with a halo of its own in every later pass.
 std::optional<int> TreeWriter::distant_home(std::uint64_t bucket) const {
   const int home = home_of_(bucket);
-  if (home < 0 || job_.machine_of(home) == job_.machine()) return std::nullopt;
+  if (home < 0 || job_.machine_of(home) == job_.machine() || lacks_buckets()) return std::nullopt;
   return home;
+}
+
+/// A machine that is new, or has been slow, is the home of few buckets. It keeps those that it
+/// steals, or it would read all of its input from other machines in every pass.
+bool TreeWriter::lacks_buckets() const {
+  if (lacks_buckets_ == kUnknown) {
+    std::uint64_t here = 0, anywhere = 0;
+    for (std::uint64_t bucket = 0; bucket < tree_.buckets.count(); ++bucket) {
+      const int home = home_of_(bucket);
+      anywhere += home >= 0 ? 1 : 0;
+      here += home >= 0 && job_.machine_of(home) == job_.machine() ? 1 : 0;
+    }
+    lacks_buckets_ =
+        2 * here * job_.size() < anywhere * job_.ranks_on(job_.machine()).size() ? 1 : 0;
+  }
+  return lacks_buckets_ == 1;
 }
 
 /// The claims also fix where the extents' replicas lie. So if backups are to be placed, the claims

@@ -44,7 +44,8 @@ class TreeWriter {
 
   /// Collective. Makes the arrays for a tree that has none yet. Their names differ from those of
   /// the tree whose points are called `previous`, so that both can exist at once. `next_dt` is as
-  /// for `build_tree`. Each bucket goes to the machine of its home, whoever writes it.
+  /// for `build_tree`. Each bucket goes to the machine of its home, whoever writes it, unless
+  /// that machine is slow or the writer's lacks buckets.
   TreeWriter(Job& job, Tree tree, const std::string& previous, std::optional<double> next_dt,
              HomeOf home_of);
   TreeWriter(const TreeWriter&) = delete;
@@ -77,6 +78,7 @@ class TreeWriter {
   /// With two machines, each has a copy of everything.
   bool places_backups() const { return job_.machines() > 2; }
   std::optional<int> distant_home(std::uint64_t bucket) const;
+  bool lacks_buckets() const;
   void expect_sources_and_nodes(std::uint64_t bucket) const;
   HaloReaders readers_of(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const;
   void place_backups(std::uint64_t bucket, std::span<const LocalTree::Cell> cells) const;
@@ -85,6 +87,8 @@ class TreeWriter {
   Tree tree_;
   HomeOf home_of_;
   MigrationPass migration_;
+  static constexpr int kUnknown = -1;
+  mutable std::atomic<int> lacks_buckets_ = kUnknown;  // Any thread may count them.
 };
 
 }  // namespace epocharray::trees

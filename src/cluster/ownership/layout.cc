@@ -16,8 +16,6 @@
 namespace epocharray {
 namespace {
 
-/// Below this many extents for each worker, a newcomer's share isn't worth moving.
-constexpr int64_t kMinShareToRebalance = 4;
 /// When choosing the worker that rebuilds a copy, each extent that a worker must rebuild already
 /// counts as much as this many extents on its disk.
 constexpr int64_t kWeightOfRepair = 8;
@@ -141,22 +139,19 @@ void Layout::set(ExtentId extent, Placement from, Placement to) {
 
 void Layout::amend(const wire::BlockReport& block_report) {
   const auto members = std::span(roster_.members()).first(roster_.stayers());
-  const int64_t share = fair_share();
-  const bool rebalance = share >= kMinShareToRebalance &&
-                         std::any_of(members.begin(), members.end(),
-                                     [&](auto& member) { return held(member.id) == 0; });
-
   const bool relieves = copies_ == 2 && std::ranges::any_of(members, &Roster::Member::times_filled);
 
   std::vector<int64_t> all_held;
   for (const Roster::Member& member : members) all_held.push_back(held(member.id));
   usual_holding_ = median(std::move(all_held));
   room_ = Room(block_report, roster_, committed_.tally());
+  weight_percents_.assign(roster_.id_limit(), 100);
+  for (const wire::BlockReport::Disk& disk : block_report.disks())
+    weight_percents_[disk.worker()] -= std::min(disk.lacking_weight_percent(), 99U);
   Holdings holdings(block_report, roster_, committed_);
   RunWriter unavailable;
   committed_.scan([&](ExtentId extent, Placement placement) {
-    if (!rebalance && !relieves && copies_ == 2 && holdings.is_plainly_sound(extent, placement))
-      return;
+    if (!relieves && copies_ == 2 && holdings.is_plainly_sound(extent, placement)) return;
     const Workers sources = holdings.sources(extent, placement);
     if (is_derived(extent)) return amend_derived(extent, placement, sources);
     if (sources.empty()) {
@@ -168,10 +163,6 @@ void Layout::amend(const wire::BlockReport& block_report) {
     if (relieves) {
       for (const WorkerId replica : {amended.owner, amended.backup})
         amended = relieve_full_disk(extent, amended, replica, sources);
-    }
-    if (rebalance && amended == placement && sources.size() >= 2 &&
-        placement == Placement{sources[0], sources[1]}) {
-      amended = share_with_newcomer(placement, share);
     }
     // With one machine left the job waits, and never uses this layout.
     EA_CHECK(is_safe(amended) || roster_.machines() == 1);
@@ -212,19 +203,13 @@ void Layout::amend_derived(ExtentId extent, Placement placement,
   has_damaged_copies_ |= roster_.contains(placement.owner) || roster_.contains(placement.backup);
 }
 
-int64_t Layout::fair_share() const {
-  int64_t extents = 0;
-  for (size_t id = 1; id < roster_.id_limit(); ++id) {
-    extents += committed_.tally().owned(WorkerId{static_cast<uint16_t>(id)});
-  }
-  return extents * copies_ / roster_.stayers();
-}
-
 /// The measure by which repairs are spread over the workers. The next commit waits for the last
 /// repair, so a worker that holds little gets no more of them than the others. It may well be slow.
+/// Those that are known to be slow get fewer, by their weights.
 int64_t Layout::burden(WorkerId worker) const {
-  return std::max(committed_.tally().held(worker), usual_holding_) +
-         kWeightOfRepair * replaced_.held(worker);
+  const auto assigned = static_cast<int64_t>(room_.assigned_copies(worker));
+  const int64_t repairs = (assigned + 1) * 100 / weight_percents_[raw(worker)];
+  return std::max(committed_.tally().held(worker), usual_holding_) + kWeightOfRepair * repairs;
 }
 
 WorkerId Layout::choose_rebuilder(ExtentId extent, std::span<const WorkerId> candidates,
@@ -289,21 +274,6 @@ Placement Layout::relieve_full_disk(ExtentId extent, Placement placement, Worker
       });
   if (room_.has_filled(taker) || room_.fill_with_copy(taker) > kMostFillOfTaker) return keep();
   return giver == placement.owner ? Placement{taker, remaining} : Placement{remaining, taker};
-}
-
-Placement Layout::share_with_newcomer(Placement placement, int64_t fair_share) const {
-  const WorkerId giver =
-      held(placement.owner) > held(placement.backup) ? placement.owner : placement.backup;
-  const WorkerId remaining = placement.other_than(giver);
-  if (held(giver) <= fair_share) return placement;
-  for (const WorkerId partner : roster_.partners(remaining)) {
-    if (committed_.tally().held(partner) == 0 && held(partner) < fair_share &&
-        !room_.crowding(partner)) {
-      return giver == placement.owner ? Placement{partner, remaining}
-                                      : Placement{remaining, partner};
-    }
-  }
-  return placement;
 }
 
 }  // namespace epocharray

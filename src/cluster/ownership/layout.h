@@ -12,9 +12,11 @@
 
 namespace epocharray {
 
-/// After a change of membership some extents lack a copy, and a newcomer has none. The block report
+/// After a change of membership some extents lack a copy. The block report
 /// says what each disk really holds, and from that every worker computes the same amendments. They
 /// are used at once, and the next commit makes them part of the map.
+///
+/// No copy is moved for a newcomer's sake. It fills by its own work, and with new backups.
 ///
 /// Each amended placement names at least one worker that holds the extent already. The other one
 /// may have to rebuild it, and answers "not here" until it has. No placement names a leaver,
@@ -94,10 +96,8 @@ class Layout {
                            std::span<const WorkerId> sources) const;
   WorkerId first_replica(ExtentId extent, std::span<const WorkerId> sources) const;
   void note_copies(ExtentId extent, Placement amended, std::span<const WorkerId> sources);
-  Placement share_with_newcomer(Placement placement, int64_t fair_share) const;
   Placement relieve_full_disk(ExtentId extent, Placement placement, WorkerId giver,
                               std::span<const WorkerId> sources);
-  int64_t fair_share() const;
   void set(ExtentId extent, Placement from, Placement to);
   void amend_derived(ExtentId extent, Placement placement, std::span<const WorkerId> sources);
 
@@ -111,8 +111,9 @@ class Layout {
   bool has_damaged_copies_ = false;
   OwnershipMap amendments_;
   OwnershipMap spare_copies_;
-  Tally replaced_;             // By how much the amendments change the map's tally.
-  int64_t usual_holding_ = 0;  // The median, before the amendments.
+  Tally replaced_;                        // By how much the amendments change the map's tally.
+  std::vector<int64_t> weight_percents_;  // By id, as of the block report.
+  int64_t usual_holding_ = 0;             // The median, before the amendments.
   std::string unavailable_;
   bool needs_rebuilding_ = false;
   bool relieves_full_disks_ = true;

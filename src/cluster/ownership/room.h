@@ -1,5 +1,5 @@
-// Who may take another copy, by the room on the members' disks. Writes, repairs, drains, newcomers'
-// shares and restores all ask here, and only rank the workers that are equally crowded.
+// Who may take another copy, by the room on the members' disks. Writes, repairs, drains and
+// restores all ask here, and only rank the workers that are equally crowded.
 #pragma once
 
 #include <algorithm>
@@ -64,6 +64,7 @@ class Room {
   /// For one more copy than have been assigned to the worker.
   Crowding crowding(WorkerId worker) const;
   void assign_copy(WorkerId worker);
+  uint64_t assigned_copies(WorkerId worker) const { return disk_of(worker).assigned_copies; }
 
   bool has_filled(WorkerId worker) const { return disk_of(worker).has_filled; }
   /// After a commit.

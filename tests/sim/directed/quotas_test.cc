@@ -162,8 +162,8 @@ TEST(UnequalQuotas, RepairsFit) { EXPECT_GT(play_many(Event::loss)["extents_repa
 
 TEST(UnequalQuotas, DrainsFit) { EXPECT_GT(play_many(Event::drain)["extents_repaired"], 0); }
 
-TEST(UnequalQuotas, TheShareOfAnAddedMachineFits) {
-  EXPECT_GT(play_many(Event::addition)["extents_repaired"], 0);
+TEST(UnequalQuotas, WhatAnAddedMachineGetsFits) {
+  EXPECT_EQ(play_many(Event::addition)["extents_repaired"], 0);
 }
 
 TEST(UnequalQuotas, RestoresFit) {

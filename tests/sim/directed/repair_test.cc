@@ -178,25 +178,19 @@ TEST(Repair, CommitsWithoutRepairsLeaveAnAbsentMachinesCopiesValid) {
   EXPECT_GT(counts["snapshots_installed"], 0);
 }
 
-TEST(Repair, ANewMachineGetsItsShare) {
-  auto totals = with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
-    const Body grow = [](Client& client) -> Task<> {
-      wire::Array array = client.arrays().at(kArray);
-      array.set_size(2 * array.size());
-      co_await client.edit(wire::Edit::GROW, array);
-      co_await rewrite(client);
-    };
-    Script script(scenario, {create_and_fill, grow, computing_for(1s), do_nothing, read_all});
-    script.run_to_epoch(2);
-    // Its copies are rebuilt from these, or else from the ones that it is to replace.
-    script.faults.rot_blocks(script.machine(0), 50);
+TEST(Repair, ANewMachineStartsEmptyAndFillsByItsOwnWork) {
+  with_many_seeds({2, 2, 2}, [](const Scenario& scenario) {
+    Script script(scenario, {create_and_fill, computing_for(1s), do_nothing, rewrite, rewrite,
+                             do_nothing, read_all});
+    script.run_to_epoch(1);
     script.faults.add_machine(1);
+    script.run_to_epoch(6);
+    Worker& newcomer = *script.machine(3).nodes.front()->process->worker();
+    EXPECT_GT(newcomer.layout().held(newcomer.generation_state()->self()), 0);
     auto counts = script.finish();
-    EXPECT_GE(counts["extents_repaired"], 4);
-    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    EXPECT_EQ(counts["extents_repaired"], 0);
     return counts;
   });
-  EXPECT_GT(totals["third_copies_asked"], 0);
 }
 
 TEST(Repair, CopiesThatEndUpOnOneMachineAreSpreadAgain) {

@@ -176,6 +176,17 @@ TEST_P(Herd, TheReadersOfSlowOwnersSpreadOverTheBackups) {
   }
 }
 
+TEST_P(Herd, SlowMachinesRebuildByTheirWeights) {
+  fill(kExtentsPerPair);
+  for (const Roster::Member& member : roster_.members()) {
+    wire::BlockReport::Disk& disk = *report_.add_disks();
+    disk.set_worker(raw(member.id));
+    disk.set_capacity_bytes(uint64_t{1} << 40);
+    disk.set_lacking_weight_percent(is_odd(member.id) ? 90 : 0);
+  }
+  EXPECT_NEAR(odd_share_of_repairs(), 0.1, 0.05);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Herd, testing::Values(400, 4000));
 
 }  // namespace

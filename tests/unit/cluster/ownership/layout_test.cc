@@ -125,10 +125,8 @@ TEST_F(LayoutTest, APairThatHasComeToShareAMachineIsParted) {
   expect_sound(amended_for(members));
 }
 
-TEST_F(LayoutTest, NewcomersGetTheirShare) {
-  const Layout& layout = amended_for(registrations_of(5, 2));
-  expect_sound(layout);
-  EXPECT_NEAR(layout.held(worker(10)), 2.0 * kWorkers * kShare / 10, 0.1 * kShare);
+TEST_F(LayoutTest, NothingMovesForNewcomers) {
+  EXPECT_TRUE(amended_for(registrations_of(5, 2)).amendments().empty());
 }
 
 TEST_F(LayoutTest, AStrangerInTheBlockReportIsMalformed) {

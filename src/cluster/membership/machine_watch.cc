@@ -86,7 +86,8 @@ Task<> MachineWatch::send_heartbeat(Watched& watched) {
 }
 
 Task<> MachineWatch::confirm_and_accuse(Watched& watched) {
-  if (!can_spare_machine_()) co_return;
+  // A machine that is known to be starved is more likely late than gone.
+  if (!can_spare_machine_() || peers_.weight(watched.worker) < 2 * kSlowWeight) co_return;
   watched.is_confirming = true;
   int confirmations = 0;
   TaskGroup asking(context_.loop);

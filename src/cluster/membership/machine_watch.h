@@ -11,7 +11,8 @@ namespace epocharray {
 /// Each machine has three *watchers* on three other machines, which send it heartbeats all the
 /// time. It is given up early only if each of them has run out of Patience, and they can still hear
 /// each other. So one stalled link accuses nobody, and nor does a machine that is itself slow or
-/// cut off. Whatever this leaves in doubt is left to the failure timeout, in Peers.
+/// cut off. Whatever this leaves in doubt is left to the failure timeout, in Peers. So is a machine
+/// of low weight.
 ///
 /// Safety never depends on it. A false alarm costs an abort.
 class MachineWatch {

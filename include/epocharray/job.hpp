@@ -438,7 +438,8 @@ class Job : public Accumulating {
   /// checked. If such a loop also depends on inputs outside the store, put their number into
   /// `name`.
   ///
-  /// By default, saves come as often as they can while costing 2% of the time. Items that call
+  /// By default, saves come as often as they can while costing 2% of the time, and every 30 s
+  /// if waiting for the items' ends then costs at most 10%. Items that call
   /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.
   /// A failure then loses less work.
   std::vector<Results> for_each(std::string_view name, const std::function<Items()>& describe,

@@ -6,12 +6,23 @@ namespace epocharray {
 namespace {
 
 constexpr double kMostIdleShare = 0.02;
+/// After so long a save is due, however long the last one took. Only items that can't be suspended
+/// put it off further, until waiting for their ends takes no more than this share of the time.
+constexpr double kLongestUnsavedSeconds = 30;
+constexpr double kMostIdleShareWhenOverdue = 0.1;
 
 /// What a save may cost. Where aborts are frequent, that is the work that they can be expected to
 /// undo, as in Young's formula. A loop that saved less often than it is aborted would never end.
 double worth_of_save_s(const wire::SavePoll& all) {
   const double unsaved_s = all.phase_s() / all.threads();
   return unsaved_s * std::max(kMostIdleShare, all.aborts_per_s() * unsaved_s / 2);
+}
+
+bool is_overdue(wire::SavePoll all) {
+  const double unsaved_s = all.phase_s() / all.threads();
+  all.clear_last_wait_s();
+  return unsaved_s >= kLongestUnsavedSeconds &&
+         idle_seconds_of_save(all) <= kMostIdleShareWhenOverdue * unsaved_s;
 }
 
 }  // namespace
@@ -52,7 +63,7 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
-  return all.needs_room() || all.is_awaited() || all.has_handed_back() ||
+  return all.needs_room() || all.is_awaited() || all.has_handed_back() || is_overdue(all) ||
          idle_seconds_of_save(all) <= worth_of_save_s(all);
 }
 

@@ -14,7 +14,8 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other);
 double idle_seconds_of_save(const wire::SavePoll& all);
 
 /// Whether the phase should end now. It should if its work is done, or if it has run for so long
-/// that a save costs only a small share of its time, or less than an abort is likely to.
+/// that a save costs only a small share of its time, or less than an abort is likely to. That is
+/// after 30 s at the latest, unless long items keep every save waiting.
 bool is_save_due(const wire::SavePoll& all);
 
 /// Whether most threads have nothing left to do in this loop.

@@ -49,6 +49,9 @@ namespace epocharray {
   X(requests_late) X(sync_drain_us) X(sync_prepare_us) X(sync_commit_us) X(sync_ledger_us)        \
   X(sync_confirm_us) X(steals) X(waits_for_core) X(items_from_other_machines) X(checkpoints)                        \
   X(reads_during_syncs) X(loads_held_for_commit) X(ledger_calls) X(fsyncs)                        \
+  /* Slow connections and replicas */                                                             \
+  X(connections_replaced) X(calls_resent) X(repeats_dropped) X(blocks_held_back)                  \
+  X(replicas_abandoned) X(blocks_copied_for_moves) X(moves_recalled) X(late_writes_refused)       \
   /* Slow machines */                                                                             \
   X(bytes_served_to_machines) X(links_timed) X(processors_timed) X(machines_found_slow)           \
   X(slow_machines_removed) X(returns_refused)                                                     \

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/buffer.h"
 #include "io/buffer_pool.h"
@@ -44,6 +45,20 @@ class Responder {
   virtual void reply(Packet packet) = 0;
 };
 
+/// What has passed over an outgoing connection so far. These are counts, not the kernel's
+/// estimates.
+struct Flow {
+  uint64_t connection = 0;  ///< No two connections of a process have the same.
+  std::string address;
+  TrafficClass traffic_class{};
+  uint64_t predecessor = 0;  ///< The connection that it has replaced, if any.
+  uint64_t sent_bytes = 0;   ///< Handed to the operating system.
+  uint64_t acknowledged_bytes = 0;
+  uint64_t received_bytes = 0;
+  bool is_mid_reply = false;  ///< A part of a reply is here, and the rest is still on its way.
+  bool is_peer_full = false;  ///< The peer's host takes no more bytes until its worker reads.
+};
+
 /// Use and destroy it on the loop.
 ///
 /// A request that is not idempotent is delivered at most once, and no request is sent again after
@@ -54,6 +69,9 @@ class Network {
   struct Outcome {
     std::string error;  ///< Empty if the reply came.
     Packet reply;
+    /// The error is only that `replace` has closed the connection. The request may have arrived,
+    /// or may yet arrive.
+    bool was_replaced = false;
   };
   using Handler = std::function<void(Packet request, std::unique_ptr<Responder>)>;
 
@@ -78,6 +96,12 @@ class Network {
 
   /// Whether the host of the worker at `address` says that nothing listens on this port of its.
   virtual Task<bool> is_port_closed(std::string /*address*/, uint16_t /*port*/) { co_return false; }
+
+  /// Of the established connections that have an open call, or a message on its way.
+  virtual std::vector<Flow> flows() { return {}; }
+  /// Dials a successor for the connection. Once the peer has answered that, the old connection is
+  /// closed, and its calls fail with `was_replaced`. If the peer does not answer, nothing changes.
+  virtual void replace(uint64_t /*connection*/) {}
 
   /// Breaks all connections, in both directions, and lets go of their buffers. Open calls fail at
   /// both ends. It goes on listening.

@@ -110,6 +110,9 @@ class TcpNetwork final : public Network {
     return client_.dialer().is_port_closed(std::move(address), port);
   }
 
+  std::vector<Flow> flows() override { return client_.flows(); }
+  void replace(uint64_t connection) override { client_.replace(connection); }
+
   void reset() override {
     if (small_reads_) small_reads_->use_connections();
     client_.reset();

@@ -39,10 +39,6 @@ std::optional<CallTimes::Kind> timed_kind_of(const wire::Request& request) {
   return std::nullopt;
 }
 
-size_t bytes_on_wire(const Packet& packet) {
-  return kFrameHeaderBytes + packet.head.size() + packet.payload.size();
-}
-
 /// The answer to a heartbeat shows that the peer is there, but not that it gets any work done.
 bool is_heartbeat(const wire::Request& request) {
   return request.has_ping() || request.has_probe();
@@ -118,13 +114,13 @@ void Incoming::reply(wire::Reply reply, Payload payload) {
 Peers::Peers(Context& context, Network& network, const Roster& roster, WorkerId self, Stamp stamp,
              Duration timeout, Abort abort, Handler handle_own)
     : context_(context),
-      network_(network),
       roster_(roster),
       self_(self),
       stamp_(stamp),
       timeout_(timeout),
       abort_(std::move(abort)),
       handle_own_(std::move(handle_own)),
+      resender_(context, network, roster, self, timeout),
       health_(roster.size()),
       never_(context.loop) {
   scope_.spawn(monitor());
@@ -178,8 +174,8 @@ Task<Network::Outcome> Peers::call_self(wire::Request request, Payload payload) 
   co_return co_await outcome.get();
 }
 
-Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& request,
-                                          Buffer payload, Buffer reply_space) {
+Task<Network::Outcome> Peers::call_remote(WorkerId peer, wire::Request& request, Buffer payload,
+                                          Buffer reply_space) {
   const TrafficClass traffic_class = traffic_class_of(request);
   const auto traffic_class_index = static_cast<size_t>(traffic_class);
   const int urgent = may_wait_for_ever(request) ? 0 : 1;
@@ -198,19 +194,8 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, const wire::Request& re
     health.urgent_calls[traffic_class_index] -= urgent;
   });
 
-  Packet packet{request.SerializeAsString(), std::move(payload)};
-  packet.is_idempotent = request.has_fetch_parts();
-  const auto count = [&](uint64_t bytes) {
-    context_.counters.add(Counter::network_bytes, bytes);
-    if (roster_.same_machine(peer, self_)) return;
-    context_.counters.add(Counter::network_bytes_between_machines, bytes);
-  };
-  count(bytes_on_wire(packet));
-  Future<Network::Outcome> future(context_.loop);
-  const auto pending = network_.call(roster_.member(peer).address, traffic_class, std::move(packet),
-                                     std::move(reply_space), future.callback());
-  Network::Outcome outcome = co_await future.get();
-  count(bytes_on_wire(outcome.reply));
+  Network::Outcome outcome = co_await resender_.call(peer, traffic_class, request,
+                                                     std::move(payload), std::move(reply_space));
   health.silent_ticks = 0;
   if (!is_heartbeat(request)) health.stalled_ticks[traffic_class_index] = 0;
   co_return outcome;

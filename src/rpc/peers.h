@@ -10,6 +10,7 @@
 #include "rpc/call_times.h"
 #include "rpc/cause.h"
 #include "rpc/machine_waits.h"
+#include "rpc/resender.h"
 #include "rpc/roster.h"
 #include "rpc/weights.h"
 #include "rpc/wire/convert.h"
@@ -52,6 +53,12 @@ class Incoming {
   void reply(wire::Reply reply = {}, Payload payload = {});
   /// Fails the call, as a dead process would.
   void refuse() { responder_.reset(); }
+
+  /// Call it once for a peer's request. False if that is a repeat, which must be dropped.
+  bool is_admitted_by(Resender& resender) {
+    responder_ = resender.admit(request_, std::move(responder_));
+    return responder_ != nullptr;
+  }
 
  private:
   wire::Request request_;
@@ -97,6 +104,8 @@ class Peers {
   Task<> tell(WorkerId peer, wire::Request request, Payload payload);
   Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
 
+  Resender& resender() { return resender_; }
+
   /// Opens the connection for writes now, once in a generation. Connecting takes two round trips,
   /// which can then overlap with those of the claim.
   void connect_for_writes(WorkerId replica);
@@ -119,7 +128,7 @@ class Peers {
     std::array<int, 3> stalled_ticks{};
   };
 
-  Task<Network::Outcome> call_remote(WorkerId peer, const wire::Request& request, Buffer payload,
+  Task<Network::Outcome> call_remote(WorkerId peer, wire::Request& request, Buffer payload,
                                      Buffer reply_space);
   Task<Network::Outcome> call_self(wire::Request request, Payload payload);
   Task<> monitor();
@@ -129,13 +138,13 @@ class Peers {
   Cause suspicion(WorkerId peer, const std::string& what) const;
 
   Context& context_;
-  Network& network_;
   const Roster& roster_;
   const WorkerId self_;
   Stamp stamp_;
   const Duration timeout_;
   Abort abort_;
   Handler handle_own_;
+  Resender resender_;
   std::vector<Health> health_;  // By rank.
   MachineWaits machine_waits_{context_.loop, roster_.machines()};
   CallTimes call_times_{context_.loop, roster_.machines()};

@@ -65,7 +65,10 @@ class GenerationState {
   /// as zeros. Every member must call it.
   void give_up_unavailable() { steps_.give_up_unavailable(); }
 
-  void handle(Incoming call);
+  /// For each request from a peer.
+  void receive(Incoming call) {
+    if (call.is_admitted_by(peers_.resender())) handle(std::move(call));
+  }
   /// The sync ends in one of three ways: a confirmed commit of the DurableState, `job_ended`, or an
   /// abort.
   void begin_sync(wire::Outcome contribution, Reads reads);
@@ -92,6 +95,7 @@ class GenerationState {
   void keep_only_committed_frames();
 
  private:
+  void handle(Incoming call);
   Task<> assemble(wire::LedgerRecord record);
   Task<> begin_work(const wire::LedgerRecord& record);
   Task<> watch(WorkerId neighbour);

@@ -41,7 +41,7 @@ void Router::route(Incoming call) {
   const Generation generation{call.request().generation()};
   if (call.request().to() != admission_.process()) return call.refuse();
   if (generation_state_ != nullptr && generation == served_)
-    return generation_state_->handle(std::move(call));
+    return generation_state_->receive(std::move(call));
   const bool is_awaited = generation == admission_.registered_for() && generation > served_;
   if (generation_state_ != nullptr || !holds_requests_ || !is_awaited) return call.refuse();
   hold(std::move(call));

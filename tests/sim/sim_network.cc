@@ -46,8 +46,10 @@ std::unique_ptr<Pending> SimNetwork::call(const std::string& address, TrafficCla
   if (!socket || socket->closed()) {
     // A call of an address that nobody has ever had must fail too. This machine refuses it.
     const auto known = fabric_.machine_of_.find(address);
-    socket =
-        open_socket(traffic_class, known != fabric_.machine_of_.end() ? known->second : machine_);
+    const std::shared_ptr<SimSocket> old = std::exchange(
+        socket,
+        open_socket(traffic_class, known != fabric_.machine_of_.end() ? known->second : machine_));
+    if (old) socket->follow(*old);
     socket->connect(address);
     ++fabric_.connections_made;
   }
@@ -62,6 +64,27 @@ void SimNetwork::repeat_later(const std::string& address, TrafficClass traffic_c
     *repeat = call(address, traffic_class, {.head = head}, {},
                    [this, repeat](const Outcome&) { repeats_.erase(repeat); });
   });
+}
+
+std::vector<Flow> SimNetwork::flows() {
+  std::vector<Flow> flows;
+  for (const auto& socket : sockets_) {
+    if (std::optional<Flow> flow = socket->flow()) flows.push_back(std::move(*flow));
+  }
+  return flows;
+}
+
+void SimNetwork::replace(uint64_t connection) {
+  const auto found = std::ranges::find(sockets_, connection, &SimSocket::number);
+  if (found != sockets_.end()) (*found)->dial_successor();
+}
+
+void SimNetwork::slow_down(const std::function<bool(const SimSocket&)>& is_chosen,
+                           uint64_t bytes_per_s, Duration pause) {
+  for (const auto& socket : sockets_) {
+    if (socket->remote_machine() == machine_ || !is_chosen(*socket)) continue;
+    socket->slow_down(bytes_per_s, pause);
+  }
 }
 
 void SimNetwork::reset() {

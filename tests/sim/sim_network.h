@@ -62,6 +62,8 @@ class SimNetwork final : public Network {
   Task<bool> is_port_closed(std::string address, uint16_t /*port*/) override {
     co_return fabric_.machines_without_launcher.contains(fabric_.machine_of_.at(address));
   }
+  std::vector<Flow> flows() override;
+  void replace(uint64_t connection) override;
   void reset() override;
   void reset_busy() override;
   void keep_only(const std::set<std::string>& addresses) override;
@@ -69,6 +71,10 @@ class SimNetwork final : public Network {
 
   /// A fault: breaks one connection, as a firewall might.
   void break_a_connection();
+  /// A fault: see SimSocket::slow_down. It strikes those of the present connections to other
+  /// machines that are `chosen`.
+  void slow_down(const std::function<bool(const SimSocket&)>& is_chosen, uint64_t bytes_per_s,
+                 Duration pause);
 
  private:
   friend class SimSocket;
@@ -81,6 +87,7 @@ class SimNetwork final : public Network {
   SimLoop& loop_;
   MachineId machine_;
   std::string address_;
+  uint64_t sockets_opened_ = 0;
   Handler handler_;
   BufferPool* write_pool_ = nullptr;
   std::vector<std::shared_ptr<SimSocket>> sockets_;

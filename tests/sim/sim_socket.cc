@@ -61,7 +61,8 @@ SimSocket::SimSocket(SimNetwork& network, TrafficClass traffic_class, MachineId 
       loop_(network.loop_),
       traffic_class_(traffic_class),
       machine_(network.machine_),
-      remote_machine_(remote_machine) {}
+      remote_machine_(remote_machine),
+      number_(++network.sockets_opened_) {}
 
 void SimSocket::later(Duration delay, std::function<void(SimSocket&)> action) {
   loop_.post(delay, [self = shared_from_this(), action = std::move(action)] {
@@ -70,6 +71,7 @@ void SimSocket::later(Duration delay, std::function<void(SimSocket&)> action) {
 }
 
 void SimSocket::connect(const std::string& address) {
+  address_ = address;
   if (!links_.can_connect(machine_, remote_machine_)) {
     later(world_.random().between(kRetransmitMin, kRetransmitMax),
           [address](SimSocket& self) { self.connect(address); });
@@ -93,7 +95,7 @@ std::unique_ptr<Pending> SimSocket::call(Packet request, OpenCall call) {
 void SimSocket::send(Message message) {
   EA_CHECK(message.packet.head.size() <= kMaxHeadBytes);
   EA_CHECK(message.packet.payload.size() <= kMaxPayloadBytes);
-  if (closed()) return;
+  if (closed() || (peer_ && peer_->is_replaced_)) return;
   unsent_.push_back(std::move(message));
   write_soon();
 }
@@ -106,6 +108,61 @@ bool SimSocket::is_busy() const {
   const bool is_blocked = !unsent_.empty() && !write_due_;
   const bool has_reply_to_read = traffic_class_ == TrafficClass::read && has_unsent_reply();
   return !calls_.empty() || is_blocked || has_reply_to_read || landing_ || !landing_wait_.empty();
+}
+
+bool SimSocket::has_arrived(const InFlight& in_flight) const {
+  return in_flight.arrival <= world_.now() &&
+         (in_flight.got_through || links_.reaches(remote_machine_, machine_)) &&
+         !links_.is_too_large(remote_machine_, machine_, bytes_of(in_flight.message.packet));
+}
+
+uint64_t SimSocket::arrived_bytes() const {
+  uint64_t bytes = read_bytes_;
+  for (const InFlight& in_flight : incoming_) {
+    if (!has_arrived(in_flight)) break;
+    bytes += bytes_of(in_flight.message.packet);
+  }
+  return bytes;
+}
+
+std::optional<Flow> SimSocket::flow() const {
+  constexpr Duration kPacketTime = 10ms;  // A message that takes longer is arriving in pieces.
+  if ((calls_.empty() && incoming_.empty()) || address_.empty() || !peer_ || peer_->closed())
+    return std::nullopt;
+  Flow flow{number_, address_, traffic_class_, predecessor_};
+  flow.sent_bytes = peer_->read_bytes_ + peer_->incoming_bytes_;
+  flow.acknowledged_bytes = peer_->arrived_bytes();
+  flow.received_bytes = arrived_bytes();
+  flow.is_mid_reply = !incoming_.empty() && !has_arrived(incoming_.front()) &&
+                      incoming_.front().departure + kPacketTime < world_.now();
+  flow.is_peer_full = !unsent_.empty() && flow.acknowledged_bytes == flow.sent_bytes;
+  return flow;
+}
+
+void SimSocket::dial_successor() {
+  if (std::exchange(is_dialing_successor_, true)) return;
+  const bool is_answered = links_.can_connect(machine_, remote_machine_);
+  const Duration delay = is_answered ? 2 * links_.latency(machine_, remote_machine_)
+                                     : world_.random().between(kRetransmitMin, kRetransmitMax);
+  later(delay, [is_answered](SimSocket& self) {
+    self.is_dialing_successor_ = false;
+    if (!is_answered) return self.dial_successor();
+    if (self.peer_ && !self.peer_->closed()) self.give_way();
+  });
+}
+
+/// The reset frees the replies that the peer has queued. Requests that are under way still arrive,
+/// however late, as those in the peer's kernel may.
+void SimSocket::give_way() {
+  peer_->later(links_.latency(machine_, remote_machine_),
+               [](SimSocket& peer) { peer.unsent_.clear(); });
+  is_replaced_ = true;
+  close("its connection was too slow");
+}
+
+void SimSocket::slow_down(uint64_t bytes_per_s, Duration pause) {
+  crawl_bytes_per_s_ = bytes_per_s;
+  crawls_until_ = std::max(crawls_until_, world_.now() + pause);
 }
 
 void SimSocket::write_soon() {
@@ -132,11 +189,17 @@ void SimSocket::write() {
     Duration queued = links_.time_in_queues(machine_, remote_machine_, bytes_of(packet));
     // The bulk waits in its own connections, so the others wait only for a switch's short queue.
     if (traffic_class_ == TrafficClass::control) queued = std::min<Duration>(queued, 100ms);
+    if (crawl_bytes_per_s_ != 0) {
+      crawls_until_ = std::max(crawls_until_, world_.now()) +
+                      Duration(bytes_of(packet) * std::nano::den / crawl_bytes_per_s_);
+      queued = std::max(queued, crawls_until_ - world_.now());
+    }
     const Duration latency = links_.latency(machine_, remote_machine_) + queued;
     const bool got_through =
         links_.reaches(machine_, remote_machine_) && world_.random().percent(80);
     peer_->incoming_bytes_ += bytes_of(packet);
-    peer_->incoming_.push_back({world_.now() + latency, got_through, std::move(message)});
+    peer_->incoming_.push_back(
+        {world_.now(), world_.now() + latency, got_through, std::move(message)});
     peer_->read_soon(latency);
   }
 }
@@ -169,6 +232,7 @@ void SimSocket::read() {
   Message message = std::move(incoming_.front().message);
   incoming_.pop_front();
   incoming_bytes_ -= bytes_of(message.packet);
+  read_bytes_ += bytes_of(message.packet);
   if (!peer_->unsent_.empty()) peer_->write_soon();
   if (!incoming_.empty() || peer_->closed()) read_soon(world_.random().latency(2us));
   if (message.kind == Message::Kind::request) {
@@ -225,10 +289,14 @@ void SimSocket::close(const std::string& reason) {
   landing_ = {};
   unsent_.clear();
   incoming_.clear();
+  Duration delay{};
   for (auto& [number, call] : calls_) {
     call.reply_space = {};
-    loop_.post(world_.random().latency(10us), [self, number, reason] {
-      if (auto entry = self->calls_.extract(number)) entry.mapped().done({reason});
+    // Calls that are sent again keep their order.
+    delay = (is_replaced_ ? delay : Duration()) + world_.random().latency(10us);
+    loop_.post(delay, [self, number, reason] {
+      auto entry = self->calls_.extract(number);
+      if (entry) entry.mapped().done({.error = reason, .was_replaced = self->is_replaced_});
     });
   }
   if (const auto peer = std::exchange(peer_, nullptr)) {

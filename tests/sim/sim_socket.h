@@ -37,6 +37,17 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
   /// Looks for messages again, after whatever held them up has changed.
   void read_soon(Duration delay = {});
 
+  /// As in Network. Only the caller's end has a flow.
+  std::optional<Flow> flow() const;
+  void dial_successor();
+  /// For a connection that takes the place of one that has closed.
+  void follow(const SimSocket& old) { predecessor_ = old.is_replaced_ ? old.number_ : 0; }
+  /// A fault: for good, what this end sends goes at this rate, after this pause.
+  void slow_down(uint64_t bytes_per_s, Duration pause);
+
+  uint64_t number() const { return number_; }
+  MachineId remote_machine() const { return remote_machine_; }
+  TrafficClass traffic_class() const { return traffic_class_; }
   bool closed() const { return network_ == nullptr; }
   bool has_unsent_reply() const;
   /// As in Network::reset_busy.
@@ -44,6 +55,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
 
  private:
   struct InFlight {
+    Duration departure;
     Duration arrival;
     bool got_through;  ///< If so, a later cut does not hold it up: it waits in the reader's socket.
     Message message;   ///< Its payload is a copy.
@@ -51,6 +63,9 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
   class CallHandle;
 
   void later(Duration delay, std::function<void(SimSocket&)> action);
+  bool has_arrived(const InFlight& in_flight) const;
+  uint64_t arrived_bytes() const;
+  void give_way();
   void write_soon();
   void write();
   void read();
@@ -66,12 +81,20 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
   TrafficClass traffic_class_;
   MachineId machine_;
   MachineId remote_machine_;
+  const uint64_t number_;
+  uint64_t predecessor_ = 0;
+  std::string address_;  ///< Only at the caller's end.
   /// Closing drops this, which ends the cycle.
   std::shared_ptr<SimSocket> peer_;
 
   std::deque<Message> unsent_;
   std::deque<InFlight> incoming_;
   size_t incoming_bytes_ = 0;
+  uint64_t read_bytes_ = 0;
+  uint64_t crawl_bytes_per_s_ = 0;
+  Duration crawls_until_{};
+  bool is_dialing_successor_ = false;
+  bool is_replaced_ = false;
   bool write_due_ = false;
   bool read_due_ = false;
 

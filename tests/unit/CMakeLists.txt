@@ -79,6 +79,7 @@ ea_test(monitoring_test SOURCES monitoring/monitoring_test.cc DEPENDS ea_display
 ea_test(fetch_test SOURCES data/fetch/hot_blocks_test.cc data/fetch/relay_tree_test.cc
         DEPENDS ea_fetch ea_ledger_record)
 ea_test(memory_test SOURCES data/memory_test.cc DEPENDS ea_data ea_sim)
+ea_test(resend_test SOURCES rpc/call_log_test.cc rpc/flow_judge_test.cc DEPENDS ea_rpc)
 ea_test(view_test SOURCES data/view/scatter_order_test.cc DEPENDS ea_view)
 ea_test(write_test SOURCES data/write/dirty_blocks_test.cc DEPENDS ea_write)
 if(NOT EPOCHARRAY_SANITIZE) # It steps through every instruction of a process.

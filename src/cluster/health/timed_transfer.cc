@@ -23,6 +23,7 @@ Task<> echo(Loop& loop, Network& network, const std::string& address, const Payl
       network.call(address, TrafficClass::read, {request.SerializeAsString(), payload.bytes},
                    Buffer(), future.callback());
   const Network::Outcome outcome = co_await future.get();
+  if (outcome.was_replaced) co_return co_await echo(loop, network, address, payload);
   if (!outcome.error.empty()) co_await sleep(loop, kLongestTransfer);
 }
 

@@ -31,11 +31,16 @@ Client::ByAddress& Client::table_of(size_t stripe, TrafficClass traffic_class) {
 }
 
 Outgoing& Client::connection_to(const std::string& address, TrafficClass traffic_class) {
-  const size_t stripe = choose_stripe(address, traffic_class);
+  return find_or_add(address, traffic_class, choose_stripe(address, traffic_class));
+}
+
+Outgoing& Client::find_or_add(const std::string& address, TrafficClass traffic_class,
+                              size_t stripe) {
   auto& connection = table_of(stripe, traffic_class)[address];
   if (!connection) {
     Outgoing::Owner& owner = *this;
-    connection = std::make_shared<Outgoing>(loop_, owner, address, traffic_class, stripe);
+    connection = std::make_shared<Outgoing>(loop_, owner, address, traffic_class, stripe,
+                                            ++connections_added_);
     further_stripes_ += stripe > 0 ? 1 : 0;
   }
   return *connection;
@@ -74,6 +79,29 @@ bool Client::may_add_stripe() {
   if (old == idle_.end()) return false;
   old->close("it was idle");
   return true;
+}
+
+std::vector<Flow> Client::flows() const {
+  std::vector<Flow> flows;
+  for (const Outgoing* connection : dialed_) {
+    if (!connection->is_busy() && !connection->is_midway()) continue;
+    if (std::optional<Flow> flow = connection->flow()) flows.push_back(std::move(*flow));
+  }
+  return flows;
+}
+
+void Client::replace(uint64_t connection) {
+  const auto found = std::ranges::find(dialed_, connection, &Outgoing::number);
+  if (found != dialed_.end()) (*found)->dial_successor(dialer_);
+}
+
+void Client::on_successor(const Outgoing& connection, ProvenSocket successor) {
+  Outgoing& next =
+      find_or_add(connection.address(), connection.traffic_class(), connection.stripe());
+  EA_CHECK(!next.is_busy() && !dialed_.contains(&next));
+  dialed_.insert(&next);
+  idle_.push_back(next);
+  next.succeed(connection, std::move(successor));
 }
 
 void Client::reset() {

@@ -22,6 +22,9 @@ class Client final : Outgoing::Owner {
   /// The result is valid until the caller returns to the loop. The caller must make a call on it.
   Outgoing& connection_to(const std::string& address, TrafficClass traffic_class);
   Dialer& dialer() { return dialer_; }
+  /// As in Network.
+  std::vector<Flow> flows() const;
+  void replace(uint64_t connection);
   void reset();
   void close_if(const std::function<bool(const Outgoing&)>& condition);
 
@@ -32,7 +35,9 @@ class Client final : Outgoing::Owner {
   void on_busy(Outgoing& connection) override;
   void on_idle(Outgoing& connection) override;
   void on_closed(Outgoing& connection) override;
+  void on_successor(const Outgoing& connection, ProvenSocket successor) override;
 
+  Outgoing& find_or_add(const std::string& address, TrafficClass traffic_class, size_t stripe);
   size_t choose_stripe(const std::string& address, TrafficClass traffic_class);
   bool may_add_stripe();
   ByAddress& table_of(size_t stripe, TrafficClass traffic_class);
@@ -46,9 +51,10 @@ class Client final : Outgoing::Owner {
   /// By stripe and traffic class, and then by address.
   static constexpr size_t kTrafficClasses = 3;
   std::vector<ByAddress> connections_;
+  uint64_t connections_added_ = 0;
   size_t further_stripes_ = 0;  ///< The connections of all stripes but the first.
   /// The connections that have been dialed, and the subset that is busy with reads or writes.
-  absl::flat_hash_set<const Outgoing*> dialed_;
+  absl::flat_hash_set<Outgoing*> dialed_;
   absl::flat_hash_set<const Outgoing*> moving_blocks_;
   /// Both oldest first.
   List idle_;

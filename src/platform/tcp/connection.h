@@ -51,6 +51,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_queued() { write_at_end_of_turn_.schedule(); }
   RealLoop& loop() const { return loop_; }
   bool is_open() const { return socket_ != nullptr; }
+  /// Only while it is open.
+  Socket& socket() const { return *socket_; }
   bool is_closed() const { return closed_; }
   void withdraw(SendQueue::Ticket ticket) { unsent_.withdraw(ticket); }
   /// Whether a further frame has begun to arrive.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 namespace epocharray::tcp {
 namespace {
 
@@ -26,12 +28,13 @@ struct Outgoing::Call final : Pending, Recycled {
 };
 
 Outgoing::Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficClass traffic_class,
-                   size_t stripe)
+                   size_t stripe, uint64_t number)
     : Connection(loop, traffic_class),
       loop_(loop),
       owner_(owner),
       address_(std::move(address)),
       stripe_(stripe),
+      number_(number),
       creation_time_(loop.now()) {}
 
 Task<> Outgoing::connect(Dialer& dialer) {
@@ -42,6 +45,40 @@ Task<> Outgoing::connect(Dialer& dialer) {
     // Close from a timer, since closing destroys this task.
     closing_ = loop_.after({}, [this, reason = std::string(error.what())] { close(reason); });
   }
+}
+
+void Outgoing::succeed(const Outgoing& predecessor, ProvenSocket socket) {
+  predecessor_ = predecessor.number();
+  attach(std::move(socket));
+  resume_reading();
+}
+
+void Outgoing::dial_successor(Dialer& dialer) {
+  if (dialing_.empty() && !closing_) dialing_.spawn(connect_successor(dialer));
+}
+
+Task<> Outgoing::connect_successor(Dialer& dialer) {
+  try {
+    const ProvenSocket successor = co_await dialer.dial(address_, traffic_class());
+    closing_ = loop_.after({}, [this, successor] { give_way_to(successor); });
+  } catch (const DialError&) {
+    // If the peer has died, this connection fails by itself.
+  }
+}
+
+void Outgoing::give_way_to(ProvenSocket successor) {
+  if (is_closed()) return;
+  const auto keep_alive = shared_from_this();
+  is_replaced_ = true;
+  close("its connection was too slow");
+  owner_.on_successor(*this, std::move(successor));
+}
+
+std::optional<Flow> Outgoing::flow() const {
+  Flow flow{number_, address_, traffic_class(), predecessor_};
+  if (!is_open() || !socket().measure_flow(flow)) return std::nullopt;
+  flow.is_mid_reply = is_receiving() && socket().unread_bytes() == 0;
+  return flow;
 }
 
 std::unique_ptr<Pending> Outgoing::call(Packet request, Buffer reply_space,
@@ -78,9 +115,8 @@ void Outgoing::cancel(Call& call) {
 void Outgoing::fail(Call& call, const std::string& reason) {
   detach(call);
   call.failure = loop_.after(
-      {}, [done = std::move(call.done), error = fmt::format("{}: {}", address_, reason)] {
-        done({.error = error});
-      });
+      {}, [done = std::move(call.done), error = fmt::format("{}: {}", address_, reason),
+           was_replaced = is_replaced_] { done({.error = error, .was_replaced = was_replaced}); });
 }
 
 void Outgoing::report_if_idle() {
@@ -122,7 +158,9 @@ void Outgoing::on_frame(const FrameHeader& header, Packet packet) {
 
 void Outgoing::on_closed(const std::string& reason) {
   dialing_.clear();
-  for (const auto& [id, call] : std::exchange(calls_, {})) fail(*call, reason);
+  // Oldest first, so that calls which are sent again keep their order.
+  const std::map<uint64_t, Call*> calls(calls_.begin(), calls_.end());
+  for (const auto& [id, call] : calls) fail(*call, reason);
   owner_.on_closed(*this);
 }
 

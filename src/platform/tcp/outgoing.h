@@ -22,6 +22,8 @@ class Outgoing final : public Connection,
     virtual void on_idle(Outgoing& connection) = 0;
     /// In place of `on_idle`, or after it.
     virtual void on_closed(Outgoing& connection) = 0;
+    /// After `dial_successor`. The connection has been closed just before.
+    virtual void on_successor(const Outgoing& connection, ProvenSocket successor) = 0;
 
    protected:
     ~Owner() = default;
@@ -29,10 +31,16 @@ class Outgoing final : public Connection,
 
   /// The owner must close the connection before the owner is destroyed.
   Outgoing(RealLoop& loop, Owner& owner, std::string address, TrafficClass traffic_class,
-           size_t stripe);
+           size_t stripe, uint64_t number);
 
   /// Starts connecting. Calls are queued until the connection is made.
   void dial(Dialer& dialer) { dialing_.spawn(connect(dialer)); }
+  /// In place of `dial`.
+  void succeed(const Outgoing& predecessor, ProvenSocket socket);
+  /// As `Network::replace`.
+  void dial_successor(Dialer& dialer);
+  /// Nothing unless the connection is established.
+  std::optional<Flow> flow() const;
   /// As `Network::call`. The result may outlive the connection.
   std::unique_ptr<Pending> call(Packet request, Buffer reply_space,
                                 std::function<void(Network::Outcome)> done);
@@ -41,12 +49,15 @@ class Outgoing final : public Connection,
   bool is_busy() const { return busy_; }
   size_t open_calls() const { return calls_.size(); }
   size_t stripe() const { return stripe_; }
+  uint64_t number() const { return number_; }
   Time creation_time() const { return creation_time_; }
 
  private:
   struct Call;
 
   Task<> connect(Dialer& dialer);
+  Task<> connect_successor(Dialer& dialer);
+  void give_way_to(ProvenSocket successor);
   Call* find_call(uint64_t id) const;
   void detach(Call& call);
   void cancel(Call& call);
@@ -61,7 +72,10 @@ class Outgoing final : public Connection,
   Owner& owner_;
   const std::string address_;
   const size_t stripe_;
+  const uint64_t number_;
   const Time creation_time_;
+  uint64_t predecessor_ = 0;
+  bool is_replaced_ = false;
   bool busy_ = false;
   uint64_t last_call_ = 0;
   absl::flat_hash_map<uint64_t, Call*> calls_;

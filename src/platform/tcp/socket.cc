@@ -186,6 +186,8 @@ Endpoint Socket::remote_endpoint() { return endpoint_of(descriptor(), getpeernam
 
 Duration Socket::least_round_trip() { return tcp::least_round_trip(descriptor()); }
 
+bool Socket::measure_flow(Flow& flow) { return tcp::measure_flow(descriptor(), flow); }
+
 void Socket::keep_alive() {
   constexpr int kProbePeriodSeconds = 15;
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);

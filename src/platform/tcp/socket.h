@@ -7,6 +7,7 @@
 #include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <span>
 
+#include "io/network.h"
 #include "platform/loop/real_loop.h"
 
 namespace epocharray::tcp {
@@ -67,6 +68,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   uint16_t local_port() { return local_endpoint().port(); }
   /// See round_trip.h.
   Duration least_round_trip();
+  bool measure_flow(Flow& flow);
   /// Makes an idle connection fail within a few minutes of the death of the other host.
   void keep_alive();
 

@@ -72,6 +72,12 @@ void delay(const Blow& b) {
   b.faults.delay(b.machine, b.random.between({}, timeout(b) / 5), b.duration);
 }
 void reset(const Blow& b) { b.faults.reset_connection(b.node); }
+void crawl(const Blow& b) {
+  b.faults.slow_connections(b.node, b.random.pick({20, 100}), b.random.between(10'000, 50'000), {});
+}
+void stall(const Blow& b) {
+  b.faults.slow_connections(b.node, b.random.pick({20, 100}), 1'000'000, 4 * b.duration);
+}
 void cut_off(const Blow& b) { b.faults.cut({b.machine.id}, everyone_else(b), b.duration); }
 void mute(const Blow& b) { b.faults.cut_one_way({b.machine.id}, everyone_else(b), b.duration); }
 void deafen(const Blow& b) { b.faults.cut_one_way(everyone_else(b), {b.machine.id}, b.duration); }
@@ -226,6 +232,8 @@ std::vector<FaultKind> all_fault_kinds() {
       {"short_pause", slowness, pause_machine},
       {"delay", slowness, delay},
       {"slow_disk", slowness, slow_disk},
+      {.name = "crawling_connections", .of = slowness, .strike = crawl, .lasts = true},
+      {"stalled_connections", slowness, stall},
       {"crash", outage, crash, kMayStay},
       {"power_loss", outage, cut_power},
       {"total_power_loss", joint_outage, cut_all_power},

@@ -228,6 +228,12 @@ void Faults::reset_connection(Node& node) {
   if (node.process) node.process->network.break_a_connection();
 }
 
+void Faults::slow_connections(Node& node, uint64_t percent, uint64_t bytes_per_s, Duration pause) {
+  if (!node.process) return;
+  const auto is_chosen = [&](const SimSocket&) { return cluster_.world.random().percent(percent); };
+  node.process->network.slow_down(is_chosen, bytes_per_s, pause);
+}
+
 void Faults::misplace_pages(Machine& machine, uint64_t count) {
   machine.has_rot = true;
   for (; count > 0; --count)

@@ -63,6 +63,8 @@ class Faults {
   void cut(const std::vector<MachineId>& a, const std::vector<MachineId>& b, Duration duration);
   void delay(Machine& machine, Duration extra, Duration duration);
   void reset_connection(Node& node);
+  /// That part of the worker's present connections crawls for good, after a stall of `pause`.
+  void slow_connections(Node& node, uint64_t percent, uint64_t bytes_per_s, Duration pause);
   void lose_packets(const Machine& machine, uint64_t percent, Duration duration);
   void narrow_link(const Machine& machine, uint64_t bytes_per_s, Duration duration);
 

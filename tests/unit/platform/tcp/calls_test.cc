@@ -53,6 +53,31 @@ TEST_P(CallsTest, PacketsOfAllSizesCrossEveryTrafficClassIntactWhenSentAtOnce) {
   }
 }
 
+TEST_P(CallsTest, AReplacedConnectionFailsItsCallsAndItsSuccessorWorks) {
+  const auto& held = client.start(server.address, TrafficClass::read, "hold", pattern(kBlockBytes));
+  wait_until_held(1);
+  const auto flows = [&] { return client.network->flows(); };
+  ASSERT_TRUE(client.sees([&] { return flows().at(0).acknowledged_bytes > kBlockBytes; }));
+  const uint64_t old = client.loop.enter(flows).at(0).connection;
+  client.loop.enter([&] { client.network->replace(old); });
+  EXPECT_TRUE(client.result_of(held).was_replaced);
+
+  client.start(server.address, TrafficClass::read, "hold");
+  wait_until_held(2);
+  EXPECT_EQ(client.loop.enter(flows).at(0).predecessor, old);
+}
+
+TEST_P(CallsTest, AFlowShowsThatThePeerHasNoRoom) {
+  server.use_pool(1, kHugeBytes);
+  client.start(server.address, TrafficClass::write, "hold", "takes the buffer");
+  client.start(server.address, TrafficClass::write, "waits", pattern(kHugeBytes));
+  EXPECT_TRUE(client.sees([&] {
+    const std::vector<Flow> flows = client.network->flows();
+    return !flows.empty() && flows[0].is_peer_full &&
+           flows[0].sent_bytes > flows[0].acknowledged_bytes;
+  }));
+}
+
 TEST_P(CallsTest, ALaterCallOvertakesOneThatIsHeld) {
   const auto& first = client.start(server.address, TrafficClass::read, "hold");
   EXPECT_EQ(client.call(server.address, TrafficClass::read, "second").head, "second");

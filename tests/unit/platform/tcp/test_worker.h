@@ -41,6 +41,7 @@ struct TestWorker {
     std::string error;
     std::string head;
     std::string payload;
+    bool was_replaced = false;
   };
   struct Call {
     std::unique_ptr<Pending> pending;
@@ -96,16 +97,16 @@ struct TestWorker {
   Call& start_on_loop(const std::string& to, TrafficClass traffic_class, Packet request,
                       Buffer reply_space = {}) {
     Call& call = calls.emplace_back();
-    call.pending =
-        network->call(to, traffic_class, std::move(request), std::move(reply_space),
-                      [&call](Network::Outcome outcome) {
-                        call.pending.reset();
-                        if (const Buffer& payload = outcome.reply.payload) {
-                          EXPECT_EQ(outcome.reply.received_checksum, checksum(payload.span()));
-                        }
-                        call.result = {outcome.error, outcome.reply.head,
-                                       std::string(outcome.reply.payload.view())};
-                      });
+    call.pending = network->call(
+        to, traffic_class, std::move(request), std::move(reply_space),
+        [&call](Network::Outcome outcome) {
+          call.pending.reset();
+          if (const Buffer& payload = outcome.reply.payload) {
+            EXPECT_EQ(outcome.reply.received_checksum, checksum(payload.span()));
+          }
+          call.result = {outcome.error, outcome.reply.head,
+                         std::string(outcome.reply.payload.view()), outcome.was_replaced};
+        });
     EXPECT_FALSE(call.result) << "called back from inside the call";
     return call;
   }

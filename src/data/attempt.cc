@@ -53,7 +53,7 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
                  return describe_blocks(catalogue_, block_bytes_, block, next(block));
                }),
       writer_(context, peers, layout, placer_, claimant_, memory.cache, memory.outgoing,
-              table_space_),
+              memory.flush_pace, table_space_),
       part_log_(context, spill_, memory.log_pages, memory.cache,
                 std::max(kMinLogIndexBytes, memory.claim_bytes / 2), scope_),
       merger_(context, durable_state.store(), durable_state.metadata().catalogue(), layout,

@@ -3,6 +3,7 @@
 
 #include "data/sharing/directory.h"
 #include "data/view/write_buffers.h"
+#include "data/write/flush_pace.h"
 #include "io/context.h"
 #include "storage/cache/cache.h"
 
@@ -31,6 +32,7 @@ struct Memory {
   BufferPool serving;  ///< Replies to fetches.
   Cache cache;
   WriteBuffers write_buffers;
+  FlushPace flush_pace;  ///< It limits how many frames may wait for `outgoing`.
   std::vector<Buffer> metadata_frames;
   /// Those that are lent and can't be recalled: to the program, and the `metadata_frames`.
   size_t scratch_frames = 0;

@@ -39,6 +39,9 @@ class Links {
   };
   Sickness& sickness(MachineId machine) { return sicknesses_[machine]; }
 
+  /// No write from another machine arrives at this one before that time, on any connection.
+  Duration& writes_held_until(MachineId machine) { return writes_held_until_[machine]; }
+
   bool reaches(MachineId from, MachineId to) const;
   bool can_connect(MachineId from, MachineId to) const;
   bool is_too_large(MachineId from, MachineId to, size_t bytes) const;
@@ -55,6 +58,7 @@ class Links {
   std::map<MachineId, Filter> filters_;
   std::map<MachineId, Sickness> sicknesses_;
   std::map<MachineId, Duration> busy_until_;
+  std::map<MachineId, Duration> writes_held_until_;
 };
 
 }  // namespace epocharray::sim

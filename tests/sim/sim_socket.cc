@@ -189,6 +189,9 @@ void SimSocket::write() {
     Duration queued = links_.time_in_queues(machine_, remote_machine_, bytes_of(packet));
     // The bulk waits in its own connections, so the others wait only for a switch's short queue.
     if (traffic_class_ == TrafficClass::control) queued = std::min<Duration>(queued, 100ms);
+    if (traffic_class_ == TrafficClass::write && packet.payload && machine_ != remote_machine_) {
+      queued = std::max(queued, links_.writes_held_until(remote_machine_) - world_.now());
+    }
     if (crawl_bytes_per_s_ != 0) {
       crawls_until_ = std::max(crawls_until_, world_.now()) +
                       Duration(bytes_of(packet) * std::nano::den / crawl_bytes_per_s_);

@@ -51,9 +51,11 @@ bool DirtyBlocks::is_in_flight(BlockId block) const {
 /// Unfinished blocks may take only five eighths of the cache. That leaves frames for the PartLog,
 /// in which this worker collects other workers' parts.
 bool DirtyBlocks::is_overfull() const {
-  const size_t most_frames =
-      finished_.empty() ? cache_.frames() / 8 * 5 : options_.max_backlog_blocks;
-  return heap_bytes_ > options_.max_heap_bytes || dirty_frames_ > most_frames;
+  const bool has_too_many_frames = is_behind()
+                                       ? dirty_frames_ > options_.max_backlog_blocks
+                                       : dirty_frames_ - held_blocks_ > cache_.frames() / 8 * 5;
+  return heap_bytes_ > options_.max_heap_bytes || has_too_many_frames ||
+         backlog_ > std::min(most_in_backlog_, options_.max_backlog_blocks);
 }
 
 bool DirtyBlocks::relieve() {
@@ -68,10 +70,15 @@ void DirtyBlocks::drain() {
   became_due_.notify_all();
 }
 
+const DirtyBlocks::Queue& DirtyBlocks::first_queue() const {
+  return reopened_.empty() ? finished_ : held_back_.at(*reopened_.begin()).queue;
+}
+
 DirtyBlocks::DirtyBlock* DirtyBlocks::next_due() {
+  if (!reopened_.empty()) return &held_back_.at(*reopened_.begin()).queue.front();
   if (!finished_.empty()) return &finished_.front();
   const bool is_pressed = is_draining_ || frames_wanted_ > 0 ||
-                          dirty_frames_ > cache_.frames() / 2 ||
+                          dirty_frames_ - held_blocks_ > cache_.frames() / 2 ||
                           heap_bytes_ > options_.max_heap_bytes / 2;
   Queue& next = batching_.empty() ? deferred_ : batching_;
   return is_pressed && !next.empty() ? &next.front() : nullptr;
@@ -79,8 +86,9 @@ DirtyBlocks::DirtyBlock* DirtyBlocks::next_due() {
 
 size_t DirtyBlocks::due_in_extent() const {
   size_t count = 0;
-  for (const DirtyBlock& dirty : finished_) {
-    if (extent_of(dirty.block) != extent_of(finished_.front().block)) break;
+  const Queue& due = first_queue();
+  for (const DirtyBlock& dirty : due) {
+    if (extent_of(dirty.block) != extent_of(due.front().block)) break;
     ++count;
   }
   return count;
@@ -108,10 +116,43 @@ void DirtyBlocks::end_flight(DirtyBlock& dirty) {
   }
 }
 
+void DirtyBlocks::hold_back(DirtyBlock& dirty, WorkerId replica) {
+  EA_CHECK(!dirty.in_flight && is_whole(dirty));
+  reopened_.erase(replica);
+  if (dirty.held_for == replica) return;
+  dequeue(dirty);
+  HeldBack& held = held_back_[replica];
+  held.queue.push_back(dirty);
+  dirty.held_for = replica;
+  dirty.is_in_backlog = true;
+  ++held.blocks;
+  ++held_blocks_;
+  ++backlog_;
+  if (held.is_stalled) ++stalled_blocks_;
+  if (frames_wanted_ > 0) --frames_wanted_;
+}
+
+void DirtyBlocks::reopen(WorkerId replica) {
+  const auto held = held_back_.find(replica);
+  if (held == held_back_.end()) return;
+  if (std::exchange(held->second.is_stalled, false)) stalled_blocks_ -= held->second.blocks;
+  reopened_.insert(replica);
+  became_due_.notify_all();
+}
+
+void DirtyBlocks::note_stalled(WorkerId replica) {
+  if (!is_closed(replica)) return;
+  HeldBack& held = held_back_.at(replica);
+  if (!std::exchange(held.is_stalled, true)) stalled_blocks_ += held.blocks;
+  if (!is_behind()) cache_.notify();
+}
+
 void DirtyBlocks::enqueue(DirtyBlock& dirty) {
   if (dirty.in_flight) return;
   dequeue(dirty);
-  (is_whole(dirty) && options_.is_finished(dirty.block) ? batching_ : deferred_).push_back(dirty);
+  dirty.is_in_backlog = is_whole(dirty) && options_.is_finished(dirty.block);
+  (dirty.is_in_backlog ? batching_ : deferred_).push_back(dirty);
+  if (dirty.is_in_backlog) ++backlog_;
   // A burst ends with its extent, since the next one's blocks will probably go to other replicas.
   if (batching_.size() >= options_.burst_blocks ||
       position_in_extent(dirty.block) == kExtentBlocks - 1) {
@@ -125,6 +166,17 @@ void DirtyBlocks::enqueue(DirtyBlock& dirty) {
 void DirtyBlocks::dequeue(DirtyBlock& dirty) {
   const bool was_behind = is_behind();
   dirty.unlink();
+  if (std::exchange(dirty.is_in_backlog, false)) --backlog_;
+  if (const WorkerId replica = std::exchange(dirty.held_for, WorkerId::none);
+      replica != WorkerId::none) {
+    HeldBack& held = held_back_.at(replica);
+    --held_blocks_;
+    if (held.is_stalled) --stalled_blocks_;
+    if (--held.blocks == 0) {
+      held_back_.erase(replica);
+      reopened_.erase(replica);
+    }
+  }
   if (was_behind && !is_behind()) cache_.notify();
 }
 

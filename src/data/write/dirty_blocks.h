@@ -4,6 +4,8 @@
 #include <absl/container/node_hash_map.h>
 
 #include <boost/intrusive/list.hpp>
+#include <map>
+#include <set>
 
 #include "base/interval_set.h"
 #include "storage/cache/cache.h"
@@ -12,11 +14,12 @@ namespace epocharray {
 
 /// Released writes lie in the cache's frames. A block with bytes that have not been sent yet is a
 /// *dirty block*, and can't be evicted. While a flush of it is under way it is *in flight*.
-/// Otherwise it waits in one of three queues:
+/// Otherwise it waits in one of these queues:
 ///
 ///   batching   Whole blocks that are not expected to change again. They wait to form a burst.
 ///   finished   Bursts of such blocks, which are flushed at once.
 ///   deferred   The rest, oldest first. They are flushed only when their memory is needed.
+///   held back  Whole blocks that were due when a replica's window was full: one queue for each.
 ///
 /// A block has at most one flush under way, so its writes stay in order. This class only decides:
 /// the Writer does the sending. It lives for one epoch, on the loop.
@@ -27,6 +30,8 @@ class DirtyBlocks {
     BlockId block{};
     IntervalSet unsent;
     bool in_flight = false;
+    bool is_in_backlog = false;  ///< It is queued, and not deferred.
+    WorkerId held_for = WorkerId::none;
   };
 
   struct Options {
@@ -64,7 +69,10 @@ class DirtyBlocks {
 
   /// Whether finished blocks are waiting for their flush, and so frames will soon be evictable.
   /// When that stops being so, the cache's `changed` is notified.
-  bool is_behind() const { return !finished_.empty(); }
+  bool is_behind() const { return !finished_.empty() || held_blocks_ > stalled_blocks_; }
+  bool holds_back() const { return held_blocks_ > 0; }
+  /// The program waits while the backlog has more blocks than this.
+  void limit_backlog(size_t blocks) { most_in_backlog_ = blocks; }
   /// Whether the program should wait for flushes before it writes more.
   bool is_overfull() const;
   /// Makes a few dirty blocks due, in order to free their frames. Returns false if no flush is
@@ -92,9 +100,27 @@ class DirtyBlocks {
   /// unless the block has been written again meanwhile.
   void end_flight(DirtyBlock& dirty);
 
+  // ---- The replicas' queues
+
+  /// Takes a whole block that is due out of the way. The replica's queue is *closed* from now on.
+  void hold_back(DirtyBlock& dirty, WorkerId replica);
+  bool is_closed(WorkerId replica) const {
+    return held_back_.contains(replica) && !reopened_.contains(replica);
+  }
+  /// Makes the blocks of the replica's queue due, ahead of others.
+  void reopen(WorkerId replica);
+  /// Until it is reopened, the replica's queue does not count as frames that will soon be free.
+  void note_stalled(WorkerId replica);
+
  private:
   using Queue = boost::intrusive::list<DirtyBlock, boost::intrusive::constant_time_size<false>>;
+  struct HeldBack {
+    Queue queue;
+    size_t blocks = 0;
+    bool is_stalled = false;
+  };
 
+  const Queue& first_queue() const;
   void enqueue(DirtyBlock& dirty);
   void dequeue(DirtyBlock& dirty);
   IntervalSet take_unsent(DirtyBlock& dirty);
@@ -105,6 +131,12 @@ class DirtyBlocks {
   Queue batching_;
   Queue finished_;
   Queue deferred_;
+  std::map<WorkerId, HeldBack> held_back_;  // No queue is empty.
+  std::set<WorkerId> reopened_;
+  size_t held_blocks_ = 0;
+  size_t stalled_blocks_ = 0;  // Of those.
+  size_t backlog_ = 0;
+  size_t most_in_backlog_ = SIZE_MAX;
   size_t dirty_frames_ = 0;
   size_t heap_bytes_ = 0;
   size_t frames_wanted_ = 0;

@@ -13,6 +13,8 @@ namespace {
 /// and they would all wait for it at the sync.
 constexpr size_t kLeastBacklogBytes = 256 << 20;
 constexpr size_t kBacklogOverFlights = 3;
+/// Nor may it take longer than this to flush, unless it is within that multiple.
+constexpr Duration kLongestBacklog = std::chrono::seconds(2);
 constexpr size_t kMaxParallelDiscards = 32;
 constexpr size_t kMaxRunsPerDiscard = 1024;
 /// `permit` waits for a flush, which never comes if another thread discards or replaces the dirty
@@ -22,7 +24,8 @@ constexpr Duration kRetryPause = std::chrono::milliseconds(10);
 }  // namespace
 
 Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer,
-               Claimant& claimant, Cache& cache, BufferPool& buffers, const TableSpace& space)
+               Claimant& claimant, Cache& cache, BufferPool& buffers, FlushPace& pace,
+               const TableSpace& space)
     : context_(context),
       peers_(peers),
       layout_(layout),
@@ -30,6 +33,7 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
       claimant_(claimant),
       cache_(cache),
       buffers_(buffers),
+      pace_(pace),
       scope_(space.scope),
       block_bytes_(static_cast<uint32_t>(buffers.buffer_bytes())),
       extents_(space),
@@ -40,16 +44,21 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
                                                             kBacklogOverFlights * buffers.count()),
                      .max_heap_bytes = space.memory_bytes,
                      .is_finished = [this](BlockId block) { return is_finished(block); }}),
+      flights_(context, peers, pace, buffers.count(),
+               [this](WorkerId replica) { dirty_blocks_.reopen(replica); }),
       outbox_(context, peers, block_bytes_,
               std::max<size_t>(space.memory_bytes / 2, 2 * block_bytes_), scope_),
       flushed_(context.loop) {
+  limit_backlog();
   scope_.spawn(flush_for_ever());
+  scope_.spawn(watch_replicas());
 }
 
 // ---- Writing
 
 Task<Writer::Permit> Writer::permit(ExtentId extent) {
-  while (dirty_blocks_.is_overfull() && dirty_blocks_.next_due() != nullptr) {
+  while (dirty_blocks_.is_overfull() &&
+         (dirty_blocks_.next_due() != nullptr || dirty_blocks_.holds_back())) {
     dirty_blocks_.became_due().notify_all();
     co_await flushed_.wait_for(kRetryPause);
   }
@@ -218,20 +227,50 @@ Task<> Writer::flush_for_ever() {
     if (is_whole ? !buffer || outbox_.contains(dirty->block) : outbox_.is_full()) continue;
 
     const Placement target = target_of(extent, *writes);
+    if (is_whole && try_hold_back(*dirty, replicas_of(target))) continue;
     writes->flushed |= mask_of(dirty->block);
     if (is_whole) {
-      scope_.spawn(flush_whole(*dirty, target, std::move(buffer)));
+      scope_.spawn(flush_whole(*dirty, replicas_of(target), std::move(buffer)));
     } else {
       flush_part(*dirty, target);
     }
   }
 }
 
+bool Writer::try_hold_back(DirtyBlock& dirty, const Replicas& replicas) {
+  for (const WorkerId replica : replicas) {
+    if (!flights_.is_full(replica) && !dirty_blocks_.is_closed(replica)) continue;
+    context_.counters.add(Counter::blocks_held_back);
+    dirty_blocks_.hold_back(dirty, replica);
+    return true;
+  }
+  return false;
+}
+
+Task<> Writer::watch_replicas() {
+  for (;;) {
+    const bool was_behind = is_behind();
+    const uint64_t delivered = flights_.blocks_delivered();
+    const Time began = context_.loop.now();
+    const std::vector<WorkerId> stalled = co_await flights_.find_stalled();
+    if (was_behind && is_behind()) {
+      pace_.note_flushed(flights_.blocks_delivered() - delivered, context_.loop.now() - began);
+      limit_backlog();
+    }
+    for (const WorkerId replica : stalled) dirty_blocks_.note_stalled(replica);
+  }
+}
+
+void Writer::limit_backlog() {
+  dirty_blocks_.limit_backlog(
+      std::max(pace_.blocks_in(kLongestBacklog), kBacklogOverFlights * buffers_.count()));
+}
+
 /// Whether to wait until enough buffers are free for a whole burst. If each buffer were used as
 /// soon as it came back, bursts would split but never join, and in the end every block would travel
 /// alone.
 bool Writer::lacks_buffers_for_burst() const {
-  return buffers_.available() < buffers_.count() / 2 &&
+  return buffers_.available() < flights_.window() / 2 &&
          buffers_.available() < dirty_blocks_.due_in_extent();
 }
 
@@ -243,23 +282,18 @@ std::shared_ptr<Writer::Burst> Writer::join_burst(ExtentId extent) {
   return last_burst_;
 }
 
-Task<> Writer::flush_whole(DirtyBlock& dirty, Placement target, Buffer buffer) {
+Task<> Writer::flush_whole(DirtyBlock& dirty, Replicas replicas, Buffer buffer) {
+  Flights::Flight flight(flights_, dirty.block, replicas);
   const std::shared_ptr<Burst> burst = join_burst(extent_of(dirty.block));
-  wire::Request request;
-  const Payload payload = co_await take_whole(dirty, buffer, *request.mutable_write());
+  Payload payload = co_await take_whole(dirty, buffer);
   if (--burst->blocks_encoding == 0) burst->ready.notify_all();
   if (burst->blocks_encoding > 0) co_await burst->ready.wait();
-  TaskGroup sends(context_.loop);
-  for (const WorkerId replica : {target.backup, target.owner}) {
-    if (replica != WorkerId::none) sends.spawn(peers_.tell(replica, request, payload));
-  }
-  co_await sends.wait();
+  co_await flight.send(std::move(payload));
   end_flight(dirty);
 }
 
-Task<Payload> Writer::take_whole(DirtyBlock& dirty, const Buffer& buffer, wire::Write& write) {
+Task<Payload> Writer::take_whole(DirtyBlock& dirty, const Buffer& buffer) {
   EA_CHECK(!outbox_.contains(dirty.block));  // Its earlier parts would land on top of it.
-  write.set_block(raw(dirty.block));
   begin_flight(dirty);
   Payload encoded = co_await encode_block(context_.loop, *cache_.find(dirty.block), buffer);
   if (encoded.bytes.size() < block_bytes_) context_.counters.add(Counter::blocks_compressed);

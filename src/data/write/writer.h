@@ -6,19 +6,20 @@
 #include "data/claims/claimant.h"
 #include "data/write/dirty_blocks.h"
 #include "data/write/extent_writes.h"
+#include "data/write/flights.h"
 #include "data/write/outbox.h"
 
 namespace epocharray {
 
 /// Records each write, and *flushes* the DirtyBlocks as they come due: it copies their unsent bytes
-/// out of the cache, and sends them to the extent's owner and backup. Whole blocks are sent
-/// directly, and parts go through the Outbox. If this worker rewrites a whole extent, the Writer
+/// out of the cache, and sends them to the extent's owner and backup. Whole blocks go as
+/// Flights, and parts go through the Outbox. If this worker rewrites a whole extent, the Writer
 /// may also make it the extent's new owner. The Writer lives for one epoch, on the loop.
 class Writer {
  public:
   /// Flushes of whole blocks copy them into `buffers`.
   Writer(Context& context, Peers& peers, const Layout& layout, Placer& placer, Claimant& claimant,
-         Cache& cache, BufferPool& buffers, const TableSpace& space);
+         Cache& cache, BufferPool& buffers, FlushPace& pace, const TableSpace& space);
 
   // ---- Writing
 
@@ -121,10 +122,13 @@ class Writer {
   void disturb(BlockId block);
 
   Task<> flush_for_ever();
+  bool try_hold_back(DirtyBlock& dirty, const Replicas& replicas);
+  Task<> watch_replicas();
+  void limit_backlog();
   bool lacks_buffers_for_burst() const;
   std::shared_ptr<Burst> join_burst(ExtentId extent);
-  Task<> flush_whole(DirtyBlock& dirty, Placement target, Buffer buffer);
-  Task<Payload> take_whole(DirtyBlock& dirty, const Buffer& buffer, wire::Write& write);
+  Task<> flush_whole(DirtyBlock& dirty, Replicas replicas, Buffer buffer);
+  Task<Payload> take_whole(DirtyBlock& dirty, const Buffer& buffer);
   void flush_part(DirtyBlock& dirty, Placement target);
   void end_flight(DirtyBlock& dirty);
   IntervalSet begin_flight(DirtyBlock& dirty);
@@ -137,11 +141,13 @@ class Writer {
   Claimant& claimant_;
   Cache& cache_;
   BufferPool& buffers_;
+  FlushPace& pace_;
   Scope& scope_;
   const uint32_t block_bytes_;
 
   ExtentTable<ExtentWrites> extents_;
   DirtyBlocks dirty_blocks_;
+  Flights flights_;
   Outbox outbox_;
   std::vector<std::byte> scratch_block_;        // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.

@@ -78,6 +78,9 @@ void crawl(const Blow& b) {
 void stall(const Blow& b) {
   b.faults.slow_connections(b.node, b.random.pick({20, 100}), 1'000'000, 4 * b.duration);
 }
+void hold_writes(const Blow& b) {
+  b.faults.hold_writes(b.machine, std::min(3 * b.duration, 3 * timeout(b)));
+}
 void cut_off(const Blow& b) { b.faults.cut({b.machine.id}, everyone_else(b), b.duration); }
 void mute(const Blow& b) { b.faults.cut_one_way({b.machine.id}, everyone_else(b), b.duration); }
 void deafen(const Blow& b) { b.faults.cut_one_way(everyone_else(b), {b.machine.id}, b.duration); }
@@ -234,6 +237,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"slow_disk", slowness, slow_disk},
       {.name = "crawling_connections", .of = slowness, .strike = crawl, .lasts = true},
       {"stalled_connections", slowness, stall},
+      {"held_writes", slowness, hold_writes},
       {"crash", outage, crash, kMayStay},
       {"power_loss", outage, cut_power},
       {"total_power_loss", joint_outage, cut_all_power},

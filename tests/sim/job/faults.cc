@@ -234,6 +234,10 @@ void Faults::slow_connections(Node& node, uint64_t percent, uint64_t bytes_per_s
   node.process->network.slow_down(is_chosen, bytes_per_s, pause);
 }
 
+void Faults::hold_writes(const Machine& machine, Duration duration) {
+  cluster_.links.writes_held_until(machine.id) = cluster_.world.now() + duration;
+}
+
 void Faults::misplace_pages(Machine& machine, uint64_t count) {
   machine.has_rot = true;
   for (; count > 0; --count)

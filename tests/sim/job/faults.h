@@ -65,6 +65,7 @@ class Faults {
   void reset_connection(Node& node);
   /// That part of the worker's present connections crawls for good, after a stall of `pause`.
   void slow_connections(Node& node, uint64_t percent, uint64_t bytes_per_s, Duration pause);
+  void hold_writes(const Machine& machine, Duration duration);
   void lose_packets(const Machine& machine, uint64_t percent, Duration duration);
   void narrow_link(const Machine& machine, uint64_t bytes_per_s, Duration duration);
 

@@ -64,6 +64,33 @@ TEST_F(DirtyBlocksTest, FinishedBlocksGoInBurstsThatEndWithTheirExtent) {
   EXPECT_TRUE(dirty_blocks.empty());
 }
 
+TEST_F(DirtyBlocksTest, HeldBackBlocksLetOthersPassAndKeepTheirOrder) {
+  constexpr WorkerId kReplica{7};
+  for (uint64_t block = 0; block < 4; ++block) write(block, kWhole);
+  for (int held = 0; held < 2; ++held) dirty_blocks.hold_back(*dirty_blocks.next_due(), kReplica);
+  EXPECT_EQ(flush(), (Blocks{2, 3}));
+  EXPECT_TRUE(dirty_blocks.is_behind());
+  dirty_blocks.note_stalled(kReplica);
+  EXPECT_FALSE(dirty_blocks.is_behind());
+
+  dirty_blocks.reopen(kReplica);
+  dirty_blocks.hold_back(*dirty_blocks.next_due(), kReplica);
+  EXPECT_TRUE(dirty_blocks.is_closed(kReplica));
+  dirty_blocks.reopen(kReplica);
+  EXPECT_EQ(flush(), (Blocks{0, 1}));
+  EXPECT_TRUE(dirty_blocks.empty());
+}
+
+TEST_F(DirtyBlocksTest, TheBacklogsLimitCountsNoDeferredBlock) {
+  dirty_blocks.limit_backlog(2);
+  for (uint64_t block = 0; block < 4; ++block) write(block, {0, 1});
+  for (uint64_t block = 4; block < 7; ++block) {
+    EXPECT_FALSE(dirty_blocks.is_overfull());
+    write(block, kWhole);
+  }
+  EXPECT_TRUE(dirty_blocks.is_overfull());
+}
+
 TEST_F(DirtyBlocksTest, TheProgramWaitsForFinishedBlocksBeforeTheyFillTheCache) {
   for (uint64_t block = 0; block <= kBacklogBlocks; ++block) {
     EXPECT_FALSE(dirty_blocks.is_overfull());

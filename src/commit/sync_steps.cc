@@ -22,6 +22,16 @@ void note_first_writes(const wire::Changes& changes, const Metadata& metadata, w
   }
 }
 
+/// Writers choose and change placements by themselves, so the root checks where each extent ends
+/// up.
+void check_final_placements(const wire::Changes& changes, const Layout& layout) {
+  for (RunReader runs(changes.moves()); runs.peek(); runs.skip_to(runs.peek()->end)) {
+    const Placement placement = Placement::unpack(runs.peek()->value);
+    EA_CHECK(!placement || layout.is_safe(placement) ||
+             layout.is_derived(ExtentId{runs.peek()->begin}));
+  }
+}
+
 }  // namespace
 
 SyncSteps::SyncSteps(Context& context, LedgerClient& ledger, Peers& peers, Rounds& rounds,
@@ -105,6 +115,7 @@ void SyncSteps::decide_on_unavailable(wire::Changes& changes, const Layout& layo
 }
 
 Task<> SyncSteps::decide_on_changes(wire::Changes& changes, const Layout& layout) {
+  check_final_placements(changes, layout);
   if (!layout.unavailable().empty()) decide_on_unavailable(changes, layout);
   if (changes_blocks(changes)) changes.clear_skips_repairs();
   finish(*changes.mutable_outcome());

@@ -12,7 +12,8 @@ ea_library(sharing SOURCES sharing/directory.cc sharing/machine_sharing.cc DEPEN
 
 ea_library(write
   SOURCES write/dirty_blocks.cc write/extent_writes.cc write/flights.cc write/fragments.cc
-          write/log_pages.cc write/merger.cc write/outbox.cc write/part_log.cc write/writer.cc
+          write/log_pages.cc write/merger.cc write/mover.cc write/outbox.cc write/part_log.cc
+          write/writer.cc
   DEPENDS ea_claims ea_fetch ea_metadata absl::node_hash_map)
 
 ea_library(view

@@ -47,7 +47,7 @@ class SimSocket::CallHandle final : public Pending {
  public:
   CallHandle(std::shared_ptr<SimSocket> socket, uint64_t call)
       : socket_(std::move(socket)), call_(call) {}
-  ~CallHandle() override { socket_->calls_.erase(call_); }
+  ~CallHandle() override { socket_->cancel(call_); }
 
  private:
   std::shared_ptr<SimSocket> socket_;
@@ -90,6 +90,12 @@ std::unique_ptr<Pending> SimSocket::call(Packet request, OpenCall call) {
   calls_.emplace(++last_call_, std::move(call));
   send({Message::Kind::request, last_call_, std::move(request)});
   return std::make_unique<CallHandle>(shared_from_this(), last_call_);
+}
+
+/// As in TCP, a connection is closed if all of its writes are cancelled and some have yet to leave.
+void SimSocket::cancel(uint64_t call) {
+  if (calls_.erase(call) == 0 || traffic_class_ != TrafficClass::write) return;
+  if (calls_.empty() && !unsent_.empty()) close("nobody wants it any more");
 }
 
 void SimSocket::send(Message message) {

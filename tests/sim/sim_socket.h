@@ -66,6 +66,7 @@ class SimSocket : public std::enable_shared_from_this<SimSocket> {
   bool has_arrived(const InFlight& in_flight) const;
   uint64_t arrived_bytes() const;
   void give_way();
+  void cancel(uint64_t call);
   void write_soon();
   void write();
   void read();

@@ -149,6 +149,21 @@ bool Placer::may_take_over() const {
   return !has_rationed_ && has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
+/// The taker is drawn at random, since many writers may be fleeing from the same replica.
+Placement Placer::replace(Placement placement, WorkerId abandoned,
+                          const std::function<bool(WorkerId)>& is_barred) {
+  const WorkerId owner = placement.other_than(abandoned);
+  std::vector<WorkerId> takers = layout_.roster().partners(owner);
+  std::erase_if(takers, [&](WorkerId worker) {
+    return layout_.roster().same_machine(worker, abandoned) || is_barred(worker) ||
+           is_spared(worker) || crowding(worker);
+  });
+  if (takers.empty()) return {};
+  const Placement moved{owner, takers[loop_.random() % takers.size()]};
+  chosen_.move(placement, moved);
+  return moved;
+}
+
 Placement Placer::place_at(ExtentId extent, WorkerId owner, WorkerId reader) {
   const WorkerId near = backup_near(owner, reader);
   const Placement placement{owner, near != WorkerId::none ? near : backup_of_stripe(extent, owner)};

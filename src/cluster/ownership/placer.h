@@ -60,6 +60,10 @@ class Placer {
   /// For another worker's extent that this one rewrites.
   bool may_take_over() const;
   Placement take_over(ExtentId extent = {}) { return place_at(extent, self_); }
+  /// For a move: the replica that stays becomes the owner, and one of its partners the backup.
+  /// Returns no placement if each partner is crowded, slow or barred.
+  Placement replace(Placement placement, WorkerId abandoned,
+                    const std::function<bool(WorkerId)>& is_barred);
   /// Takes back a choice that was not used.
   void cancel(Placement placement) { chosen_.move(placement, {}); }
 

@@ -134,6 +134,11 @@ Task<> Arbiter::recall(ExtentId id) {
   do {
     const Answer answer = co_await ask_what_was_claimed(id, extent->delegate, from);
     extent->add_delegates_claims(wire::decode(answer.head.claimed(), extent_bytes_));
+    // An extent that has an owner moves only once it is wholly claimed, so no other will write it.
+    if (answer.head.moved_to() != 0 && !layout_.at(id)) {
+      context_.counters.add(Counter::moves_recalled);
+      extent->proposal = Placement::unpack(answer.head.moved_to());
+    }
     from = answer.head.more_from();
     if (from != 0 && turn.is_over()) co_await turn.yield();
   } while (from != 0);

@@ -39,6 +39,7 @@ std::string Claimant::ClaimState::pack() const {
     unreported.add(used(), kSelf);
     unreported.pack(packer);
   }
+  packer.number(moved_to.packed());
   packer.number(proposal.packed()).number(raw(preferred_owner)).number(raw(reader)).set(lock_ahead);
   return packer.number(lock_ahead_span.begin).number(lock_ahead_span.end).finish();
 }
@@ -51,6 +52,7 @@ Claimant::ClaimState Claimant::ClaimState::unpack(std::string_view bytes) {
     *flag = packed.flag();
   }
   state.bytes = ClaimMap::unpack(packed);
+  state.moved_to = Placement::unpack(packed.number());
   state.proposal = Placement::unpack(packed.number());
   state.preferred_owner = static_cast<WorkerId>(packed.number());
   state.reader = static_cast<WorkerId>(packed.number());
@@ -83,6 +85,12 @@ bool Claimant::is_delegated(ExtentId extent) const {
 bool Claimant::has_preferred_owner(ExtentId extent) const {
   const ClaimState* state = states_.peek(extent);
   return state != nullptr && state->preferred_owner != WorkerId::none;
+}
+
+void Claimant::note_move(ExtentId extent, Placement placement) {
+  const std::optional<OpenClaimState> state = states_.try_open(extent);
+  EA_CHECK(state && (*state)->delegated && (*state)->has_claimed);
+  (*state)->moved_to = placement;
 }
 
 Task<> Claimant::prefer(ExtentId extent, Copy copy, WorkerId worker) {
@@ -317,6 +325,7 @@ wire::Reply Claimant::report_piece(ClaimState& state, uint32_t from) {
   wire::Reply reply;
   *reply.mutable_claimed() = wire::encode(state.bytes.bytes_of(kSelf, piece));
   reply.set_more_from(state.bytes.first_from(piece.end).value_or(0));
+  reply.set_moved_to(state.moved_to.packed());
   state.is_reporting = reply.more_from() != 0;
   return reply;
 }

@@ -56,6 +56,7 @@ class Claimant {
     /// report the used bytes again.
     Interval lock_ahead_span;
     Placement proposal;  // The placement that was accepted, if nobody owns the extent.
+    Placement moved_to;  // Where this worker has moved the extent, as its delegate.
     WorkerId preferred_owner = WorkerId::none;
     WorkerId reader = WorkerId::none;  // The backup should be on the reader's machine.
     bool delegated = false;
@@ -99,7 +100,7 @@ class Claimant {
   /// Notes the placement that an arbiter reported when it granted a batch bytes of a new extent.
   Task<> note_placement(ExtentId extent, Placement placement);
 
-  /// Keeps the extent's claim state in memory, for the three calls below.
+  /// Keeps the extent's claim state in memory, for the calls below.
   Task<OpenClaimState> open(ExtentId extent) { return states_.open(extent); }
   /// This worker must have claimed something in the extent, and its claim state must be open.
   Placement placement_of(ExtentId extent) const;
@@ -107,6 +108,8 @@ class Claimant {
   /// false if the claim state is not open.
   bool is_delegated(ExtentId extent) const;
   bool has_preferred_owner(ExtentId extent) const;
+  /// The extent must be delegated to this worker. A recall passes its new placement on.
+  void note_move(ExtentId extent, Placement placement);
 
  private:
   Task<> ask_for_delegations(std::span<const Claim> claims);

@@ -147,6 +147,44 @@ void DirtyBlocks::note_stalled(WorkerId replica) {
   if (!is_behind()) cache_.notify();
 }
 
+std::set<ExtentId> DirtyBlocks::extents_held_for(WorkerId replica) const {
+  std::set<ExtentId> extents;
+  if (const auto held = held_back_.find(replica); held != held_back_.end()) {
+    for (const DirtyBlock& dirty : held->second.queue) extents.insert(extent_of(dirty.block));
+  }
+  return extents;
+}
+
+bool DirtyBlocks::has_block_of(ExtentId extent) const {
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    if (dirty_blocks_.contains(block_at(extent, position))) return true;
+  }
+  return false;
+}
+
+void DirtyBlocks::release(ExtentId extent) {
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    const auto found = dirty_blocks_.find(block_at(extent, position));
+    if (found == dirty_blocks_.end() || found->second.held_for == WorkerId::none) continue;
+    DirtyBlock& dirty = found->second;
+    dequeue(dirty);
+    finished_.push_back(dirty);
+    dirty.is_in_backlog = true;
+    ++backlog_;
+  }
+  became_due_.notify_all();
+}
+
+DirtyBlocks::DirtyBlock& DirtyBlocks::begin_copy(BlockId block) {
+  DirtyBlock& dirty = dirty_blocks_[block];
+  EA_CHECK(!dirty.in_flight);
+  dirty.block = block;
+  dequeue(dirty);
+  dirty.in_flight = true;
+  ++flights_;
+  return dirty;
+}
+
 void DirtyBlocks::enqueue(DirtyBlock& dirty) {
   if (dirty.in_flight) return;
   dequeue(dirty);

@@ -112,6 +112,18 @@ class DirtyBlocks {
   /// Until it is reopened, the replica's queue does not count as frames that will soon be free.
   void note_stalled(WorkerId replica);
 
+  // ---- For the Mover
+
+  std::set<ExtentId> extents_held_for(WorkerId replica) const;
+  bool has_block_of(ExtentId extent) const;
+  bool will_be_sent_whole(BlockId block) const {
+    return unsent(block).covers({0, options_.block_bytes});
+  }
+  /// Makes the extent's blocks that were held back due again.
+  void release(ExtentId extent);
+  /// Like `begin_flight`, for bytes that were sent before. Unsent bytes wait for `end_flight`.
+  DirtyBlock& begin_copy(BlockId block);
+
  private:
   using Queue = boost::intrusive::list<DirtyBlock, boost::intrusive::constant_time_size<false>>;
   struct HeldBack {

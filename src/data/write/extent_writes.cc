@@ -22,7 +22,9 @@ void ExtentWrites::add(BlockId block, Interval bytes, uint32_t block_bytes) {
 std::string ExtentWrites::pack() const {
   Packer packer;
   packer.number(!written).set(written.value_or(IntervalSet())).number(touched).number(whole);
-  return packer.number(discarded).number(flushed).number(target.packed()).finish();
+  packer.number(discarded).number(flushed).number(target.packed()).number(has_sent_parts);
+  for (const WorkerId replica : abandoned) packer.number(raw(replica));
+  return packer.finish();
 }
 
 ExtentWrites ExtentWrites::unpack(std::string_view bytes) {
@@ -30,6 +32,8 @@ ExtentWrites ExtentWrites::unpack(std::string_view bytes) {
   const bool is_forgotten = packed.flag();
   ExtentWrites writes{packed.set(),    packed.number(), packed.number(),
                       packed.number(), packed.number(), Placement::unpack(packed.number())};
+  writes.has_sent_parts = packed.flag();
+  for (WorkerId& replica : writes.abandoned) replica = static_cast<WorkerId>(packed.number());
   if (is_forgotten) writes.written.reset();
   return writes;
 }

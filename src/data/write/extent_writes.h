@@ -1,6 +1,7 @@
 // What a worker remembers of its own writes to an extent, and what the sync is told of them.
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "base/interval_set.h"
@@ -18,7 +19,10 @@ struct ExtentWrites {
   BlockMask whole = 0;      ///< The blocks that are known to be written entirely.
   BlockMask discarded = 0;  ///< The blocks whose last write was a whole discard.
   BlockMask flushed = 0;    ///< The blocks of which anything has been sent.
-  Placement target;         ///< The replicas that flushes go to. The first flush fixes them.
+  Placement target;         ///< The replicas that flushes go to. The first flush sets them.
+  bool has_sent_parts = false;
+  /// The replicas that the Mover has replaced, and then `none`. An extent moves at most twice.
+  std::array<WorkerId, 2> abandoned{WorkerId::none, WorkerId::none};
 
   /// Notes that these bytes of the block have been written.
   void add(BlockId block, Interval bytes, uint32_t block_bytes);

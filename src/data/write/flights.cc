@@ -27,6 +27,7 @@ Replicas replicas_of(Placement placement) {
 
 Flights::Flight::Flight(Flights& flights, BlockId block, const Replicas& replicas)
     : flights_(flights), block_(block), answered_(flights.context_.loop) {
+  EA_CHECK(flights_.by_block_.emplace(block, this).second);
   for (const WorkerId replica : replicas) {
     Copy& copy = copies_.emplace_back([this](std::exception_ptr error) {
       error_ = std::move(error);
@@ -38,6 +39,7 @@ Flights::Flight::Flight(Flights& flights, BlockId block, const Replicas& replica
 }
 
 Flights::Flight::~Flight() {
+  flights_.by_block_.erase(block_);
   for (Copy& copy : copies_) flights_.leave(copy);
 }
 
@@ -109,6 +111,43 @@ Task<std::vector<WorkerId>> Flights::find_stalled() {
     }
   }
   co_return stalled;
+}
+
+std::set<ExtentId> Flights::extents_at(WorkerId replica) const {
+  std::set<ExtentId> extents;
+  if (const auto found = unanswered_.find(replica); found != unanswered_.end()) {
+    for (const Copy& copy : found->second) extents.insert(extent_of(copy.block));
+  }
+  return extents;
+}
+
+std::vector<Flights::Flight*> Flights::flights_of(ExtentId extent) const {
+  std::vector<Flight*> flights;
+  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
+    const auto found = by_block_.find(block_at(extent, position));
+    if (found != by_block_.end()) flights.push_back(found->second);
+  }
+  return flights;
+}
+
+bool Flights::can_redirect(ExtentId extent, WorkerId from) const {
+  return std::ranges::all_of(flights_of(extent), [&](const Flight* flight) {
+    return std::ranges::count(flight->copies_, from, &Copy::replica) > 0;
+  });
+}
+
+BlockMask Flights::redirect(ExtentId extent, WorkerId from, WorkerId to) {
+  BlockMask blocks = 0;
+  for (Flight* flight : flights_of(extent)) {
+    const auto copy = std::ranges::find(flight->copies_, from, &Copy::replica);
+    EA_CHECK(copy != flight->copies_.end());
+    copy->call.clear();
+    leave(*copy);
+    enter(*copy, to);
+    if (flight->encoded_.bytes) copy->call.spawn(flight->deliver(*copy));
+    blocks |= mask_of(flight->block_);
+  }
+  return blocks;
 }
 
 }  // namespace epocharray

@@ -1,11 +1,13 @@
 // The whole blocks that are on their way to each replica.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <boost/intrusive/list.hpp>
 #include <list>
 #include <map>
+#include <set>
 
 #include "cluster/ownership/ownership_map.h"
 #include "data/write/flush_pace.h"
@@ -76,7 +78,16 @@ class Flights {
   /// connection, and for much longer than other replicas do.
   Task<std::vector<WorkerId>> find_stalled();
 
+  /// The extents of the blocks that the replica has yet to answer for.
+  std::set<ExtentId> extents_at(WorkerId replica) const;
+  /// Whether each of the extent's flights goes to `from`, among others.
+  bool can_redirect(ExtentId extent, WorkerId from) const;
+  /// Sends the extent's flights to `to` in place of `from`, whether that has answered or not. Open
+  /// calls to `from` are cancelled, but may still take effect. Returns the blocks of those flights.
+  BlockMask redirect(ExtentId extent, WorkerId from, WorkerId to);
+
  private:
+  std::vector<Flight*> flights_of(ExtentId extent) const;
   void enter(Copy& copy, WorkerId replica);
   void leave(Copy& copy);
 
@@ -87,6 +98,7 @@ class Flights {
   const Duration tick_;
   const std::function<void(WorkerId)> on_room_;
   std::map<WorkerId, boost::intrusive::list<Copy>> unanswered_;  // No list is empty.
+  absl::flat_hash_map<BlockId, Flight*> by_block_;
   uint64_t blocks_delivered_ = 0;
   Signal began_;
 };

@@ -51,6 +51,11 @@ Task<> Merger::write(Incoming call) {
   Payload encoded = call.take_payload();
   if (!is_encoded_block(encoded.bytes.span(), block_bytes_)) throw Malformed("write");
   co_await lock_block(block);
+  if (is_finishing_) {
+    // All workers have drained, so the writer has abandoned this replica, and awaits no answer.
+    context_.counters.add(Counter::late_writes_refused);
+    co_return unlock_block(block);
+  }
   log_.forget(block);
   note_written_whole(block);
   context_.counters.add(Counter::disk_writes);
@@ -318,6 +323,7 @@ Task<> Merger::fetch_staged(Incoming call, BufferPool& buffers) {
 }
 
 Task<> Merger::finish() {
+  is_finishing_ = true;
   merge_in_background(log_.blocks());
   while (backlog_mergers_ + merges_from_memory_ > 0) co_await block_unlocked_.wait();
   // The other replica's `restore` may have begun a merge here.

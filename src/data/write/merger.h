@@ -32,8 +32,8 @@ class Merger {
   /// Answers the other replica's `restore`, in one of `buffers`.
   Task<> fetch_staged(Incoming call, BufferPool& buffers);
 
-  /// Stages all that is still in the log. Throws DataUnavailable if a staged block still lacks
-  /// some of its committed bytes.
+  /// Stages all that is still in the log, and refuses writes from now on. Throws DataUnavailable if
+  /// a staged block still lacks some of its committed bytes.
   Task<> finish();
   /// The staged blocks that this disk could not read back. They must be restored before a commit.
   const std::set<BlockId>& damaged() const { return damaged_; }
@@ -77,6 +77,7 @@ class Merger {
   const uint32_t block_bytes_;
   absl::flat_hash_set<BlockId> busy_;
   Signal block_unlocked_;
+  bool is_finishing_ = false;
   size_t merges_from_memory_ = 0;
   uint64_t merges_ended_ = 0;
   /// Blocks whose parts have to be read from the disk.

@@ -46,6 +46,8 @@ Writer::Writer(Context& context, Peers& peers, const Layout& layout, Placer& pla
                      .is_finished = [this](BlockId block) { return is_finished(block); }}),
       flights_(context, peers, pace, buffers.count(),
                [this](WorkerId replica) { dirty_blocks_.reopen(replica); }),
+      mover_({context, peers, layout, placer, claimant, extents_, dirty_blocks_, flights_, buffers,
+              scope_, [this](DirtyBlock& dirty) { end_flight(dirty); }}),
       outbox_(context, peers, block_bytes_,
               std::max<size_t>(space.memory_bytes / 2, 2 * block_bytes_), scope_),
       flushed_(context.loop) {
@@ -158,6 +160,7 @@ void Writer::post(const Permit& permit, BlockId block, const IntervalSet& bytes,
     if (!permit->written) break;
   }
   permit->flushed |= mask_of(block);
+  permit->has_sent_parts = true;
   disturb(block);
   context_.counters.add(Counter::bytes_flushed, bytes.bytes());
   outbox_.add(block, permit->target, bytes, contents);
@@ -227,11 +230,13 @@ Task<> Writer::flush_for_ever() {
     if (is_whole ? !buffer || outbox_.contains(dirty->block) : outbox_.is_full()) continue;
 
     const Placement target = target_of(extent, *writes);
+    if (mover_.avoid_shunned(extent, *writes)) continue;
     if (is_whole && try_hold_back(*dirty, replicas_of(target))) continue;
     writes->flushed |= mask_of(dirty->block);
     if (is_whole) {
       scope_.spawn(flush_whole(*dirty, replicas_of(target), std::move(buffer)));
     } else {
+      writes->has_sent_parts = true;
       flush_part(*dirty, target);
     }
   }
@@ -257,7 +262,10 @@ Task<> Writer::watch_replicas() {
       pace_.note_flushed(flights_.blocks_delivered() - delivered, context_.loop.now() - began);
       limit_backlog();
     }
-    for (const WorkerId replica : stalled) dirty_blocks_.note_stalled(replica);
+    for (const WorkerId replica : stalled) {
+      dirty_blocks_.note_stalled(replica);
+      co_await mover_.move_away_from(replica);
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "data/write/dirty_blocks.h"
 #include "data/write/extent_writes.h"
 #include "data/write/flights.h"
+#include "data/write/mover.h"
 #include "data/write/outbox.h"
 
 namespace epocharray {
@@ -148,6 +149,7 @@ class Writer {
   ExtentTable<ExtentWrites> extents_;
   DirtyBlocks dirty_blocks_;
   Flights flights_;
+  Mover mover_;
   Outbox outbox_;
   std::vector<std::byte> scratch_block_;        // For posts to blocks that have no entry.
   absl::flat_hash_map<BlockId, bool> watches_;  // Whether each has been disturbed.

@@ -109,6 +109,10 @@ void Outgoing::cancel(Call& call) {
   withdraw(call.ticket);
   if (call.is_reply_arriving) drop_payload_of(call.id);
   detach(call);
+  // A write that has begun to leave would keep its buffer for as long as the peer takes no bytes.
+  if (calls_.empty() && traffic_class() == TrafficClass::write && !is_done_through(last_ticket())) {
+    return close("nobody wants it any more");
+  }
   report_if_idle();
 }
 

@@ -78,6 +78,23 @@ TEST_P(CallsTest, AFlowShowsThatThePeerHasNoRoom) {
   }));
 }
 
+TEST_P(CallsTest, ACancelledWriteGivesUpItsBufferAlthoughThePeerReadsNothing) {
+  server.use_pool(1, kHugeBytes);
+  client.use_pool(1, kHugeBytes);
+  auto& first = client.start(server.address, TrafficClass::write, "hold", "takes the buffer");
+  auto& second = client.loop.enter([&]() -> TestWorker::Call& {
+    return client.start_on_loop(server.address, TrafficClass::write,
+                                {"waits", client.pool->try_acquire()});
+  });
+  ASSERT_TRUE(client.sees(
+      [&] { return std::ranges::any_of(client.network->flows(), &Flow::is_peer_full); }));
+  client.loop.enter([&] {
+    first.pending.reset();
+    second.pending.reset();
+  });
+  EXPECT_TRUE(client.sees([&] { return client.pool->available() == 1; }));
+}
+
 TEST_P(CallsTest, ALaterCallOvertakesOneThatIsHeld) {
   const auto& first = client.start(server.address, TrafficClass::read, "hold");
   EXPECT_EQ(client.call(server.address, TrafficClass::read, "second").head, "second");

@@ -53,6 +53,14 @@ std::vector<uint64_t> FlowJudge::judge(std::span<const Flow> flows) {
   return slow;
 }
 
+bool FlowJudge::is_backed_up(const std::string& address, TrafficClass traffic_class) const {
+  return std::ranges::any_of(watched_, [&](const auto& entry) {
+    const Watched& watched = entry.second;
+    return watched.is_backed_up && watched.flow.traffic_class == traffic_class &&
+           watched.flow.address == address;
+  });
+}
+
 FlowJudge::Watched FlowJudge::follow(const Flow& flow) const {
   const auto found = watched_.find(flow.connection);
   if (found == watched_.end()) return {flow};

@@ -21,6 +21,8 @@ class FlowJudge {
 
   /// Call it once in each tick. Returns the connections to replace.
   std::vector<uint64_t> judge(std::span<const Flow> flows);
+  /// Whether, at the last tick, bytes were waiting for the network on such a connection.
+  bool is_backed_up(const std::string& address, TrafficClass traffic_class) const;
 
  private:
   struct Watched {

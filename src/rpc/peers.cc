@@ -201,6 +201,15 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, wire::Request& request,
   co_return outcome;
 }
 
+std::optional<Holdup> Peers::longest_holdup() const {
+  std::optional<Holdup> holdup = resender_.longest_holdup();
+  if (holdup && holdup->part == Holdup::Part::disk &&
+      health_[roster_.rank_of(holdup->peer)].silent_ticks > 2 * kTicksBeforePing) {
+    holdup->part = Holdup::Part::worker;
+  }
+  return holdup;
+}
+
 void Peers::connect_for_writes(WorkerId replica) {
   if (replica == self_ || !roster_.contains(replica)) return;
   if (std::exchange(health_[roster_.rank_of(replica)].is_connected_for_writes, true)) return;

@@ -105,6 +105,7 @@ class Peers {
   Task<> tell(WorkerId peer, wire::Request request) { return tell(peer, std::move(request), {}); }
 
   Resender& resender() { return resender_; }
+  std::optional<Holdup> longest_holdup() const;
 
   /// Opens the connection for writes now, once in a generation. Connecting takes two round trips,
   /// which can then overlap with those of the claim.

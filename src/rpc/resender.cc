@@ -22,9 +22,12 @@ bool may_wait_long(const wire::Request& request) {
 
 Resender::Resender(Context& context, Network& network, const Roster& roster, WorkerId self,
                    Duration timeout)
-    : context_(context), network_(network), roster_(roster), self_(self) {
-  if (roster.machines() == 1) return;
-  scope_.spawn(replace_slow_connections(std::min(timeout / kTicksPerTimeout, kLongestTick)));
+    : context_(context),
+      network_(network),
+      roster_(roster),
+      self_(self),
+      tick_(std::min(timeout / kTicksPerTimeout, kLongestTick)) {
+  if (roster.machines() > 1) scope_.spawn(replace_slow_connections());
 }
 
 Task<Network::Outcome> Resender::call(WorkerId peer, TrafficClass traffic_class,
@@ -38,6 +41,13 @@ Task<Network::Outcome> Resender::call(WorkerId peer, TrafficClass traffic_class,
   } else if (request.has_ping()) {
     // The peer may be keeping a round's decision, which can be large.
     numbers_[peer].report_ended(request);
+  }
+  TimedCall timed;
+  if (!may_wait_long(request) && !request.has_watch() && !roster_.same_machine(peer, self_)) {
+    timed.peer = peer;
+    timed.traffic_class = traffic_class;
+    timed.began = context_.loop.now();
+    timed_calls_.push_back(timed);
   }
   for (;;) {
     Packet packet{request.SerializeAsString(), payload};
@@ -71,16 +81,26 @@ std::unique_ptr<Responder> Resender::admit(const wire::Request& request,
   return responder;
 }
 
-Task<> Resender::replace_slow_connections(Duration tick) {
+std::optional<Holdup> Resender::longest_holdup() const {
+  if (timed_calls_.empty()) return std::nullopt;
+  const TimedCall& oldest = timed_calls_.front();
+  Holdup holdup{oldest.peer, Holdup::Part::disk, context_.loop.now() - oldest.began};
+  if (oldest.traffic_class == TrafficClass::control) holdup.part = Holdup::Part::worker;
+  if (judge_.is_backed_up(roster_.member(oldest.peer).address, oldest.traffic_class)) {
+    holdup.part = Holdup::Part::link;
+  }
+  return holdup;
+}
+
+Task<> Resender::replace_slow_connections() {
   const std::span<const Roster::Member> here = roster_.members_on(roster_.member(self_).machine);
-  FlowJudge judge(tick);
   for (;;) {
-    co_await sleep(context_.loop, tick);
+    co_await sleep(context_.loop, tick_);
     std::vector<Flow> flows = network_.flows();
     std::erase_if(flows, [&](const Flow& flow) {
       return std::ranges::count(here, flow.address, &Roster::Member::address) > 0;
     });
-    for (const uint64_t connection : judge.judge(flows)) {
+    for (const uint64_t connection : judge_.judge(flows)) {
       context_.counters.add(Counter::connections_replaced);
       network_.replace(connection);
     }

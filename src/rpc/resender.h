@@ -10,6 +10,18 @@
 
 namespace epocharray {
 
+/// The peer that has left a call unanswered for longest, and what the call is held up by.
+struct Holdup {
+  enum class Part {
+    link,    ///< Bytes are waiting for the network.
+    disk,    ///< A read or a write has arrived, or waits for the peer's buffers.
+    worker,  ///< The peer is silent, or has yet to answer a request that moves no blocks.
+  };
+  WorkerId peer{};
+  Part part{};
+  Duration time{};
+};
+
 /// Has slow connections to other machines replaced, and sends their open calls again. A peer that
 /// answers no new connection is left to Peers, whose deadlines go on meanwhile.
 class Resender {
@@ -24,15 +36,27 @@ class Resender {
   /// For every request from a peer, once. See CallLog::admit.
   std::unique_ptr<Responder> admit(const wire::Request& request,
                                    std::unique_ptr<Responder> responder);
+  /// Among the calls to other machines that don't wait for the program there.
+  std::optional<Holdup> longest_holdup() const;
 
  private:
-  Task<> replace_slow_connections(Duration tick);
+  struct TimedCall : boost::intrusive::list_base_hook<
+                         boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    WorkerId peer{};
+    TrafficClass traffic_class{};
+    Time began{};
+  };
+
+  Task<> replace_slow_connections();
   void count(WorkerId peer, const Packet& packet);
 
   Context& context_;
   Network& network_;
   const Roster& roster_;
   const WorkerId self_;
+  const Duration tick_;
+  FlowJudge judge_{tick_};
+  boost::intrusive::list<TimedCall, boost::intrusive::constant_time_size<false>> timed_calls_;
   absl::node_hash_map<WorkerId, CallNumbers> numbers_;
   absl::node_hash_map<uint32_t, CallLog> logs_;  // By sender.
   Scope scope_;

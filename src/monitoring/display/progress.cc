@@ -38,8 +38,10 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     figures.push_back(end_text(job.run.seconds_left));
   }
   if (summary.repairing) figures.emplace_back("rebuilding copies");
-  if (job.phase_s > kLeastSecondsToShowWait && !summary.waiting_for.empty() &&
-      summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
+  if (!summary.awaited.empty()) {
+    figures.push_back("waiting for " + awaited_text(summary, 1));
+  } else if (job.phase_s > kLeastSecondsToShowWait && !summary.waiting_for.empty() &&
+             summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
     figures.push_back("waiting for " + laggards_text(status, summary, 1));
   }
   if (status.recent_s == 0) return figures;

@@ -130,6 +130,17 @@ std::string laggards_text(const Status& status, const Summary& summary, size_t m
                      more == 0 ? "" : fmt::format(" and {} more", more));
 }
 
+std::string awaited_text(const Summary& summary, size_t most_machines) {
+  std::vector<std::string> texts;
+  for (const AwaitedMachine& each : summary.awaited) {
+    if (texts.size() == most_machines) break;
+    texts.push_back(fmt::format("the {} {} {} ({} worker{}, {})", each.part,
+                                each.part == "link" ? "to" : "on", each.machine, each.workers,
+                                each.workers == 1 ? "" : "s", time_text(each.seconds)));
+  }
+  return fmt::format("{}", fmt::join(texts, ", "));
+}
+
 std::string status_text(const Status& status) {
   const Summary summary(status);
   const WorkerState& job = summary.foremost;
@@ -143,6 +154,7 @@ std::string status_text(const Status& status) {
   add("run", run_text(job.run));
   add("phase", phase_text(summary));
   add("sync", sync_text(status, summary));
+  add("awaits", awaited_text(summary, kMaxLaggardNames));
   if (job.members != 0) {
     add("epoch", fmt::format("{}, in generation {}", job.epoch, job.generation));
     add("members",

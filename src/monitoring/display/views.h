@@ -20,6 +20,8 @@ std::string status_text(const Status& status);
 /// Whom a sync is waiting for, and what they are doing. Empty if it waits for none of the workers
 /// in `status`.
 std::string laggards_text(const Status& status, const Summary& summary, size_t most_names);
+/// Such as "the link to node7 (12 workers, 14 s)". Empty if no machine is awaited.
+std::string awaited_text(const Summary& summary, size_t most_machines);
 
 /// In Prometheus's text format.
 std::string metrics_text(const Status& status);

@@ -36,6 +36,15 @@ std::vector<monitoring::SickMachine> sick_machines_in(const health::Ward& ward) 
   return machines;
 }
 
+monitoring::AwaitedMachine awaited_by(const GenerationState& generation_state) {
+  constexpr std::array kPartNames{"link", "disk", "worker"};
+  const std::optional<Holdup> holdup = generation_state.longest_holdup();
+  if (!holdup || holdup->time < 1s) return {};
+  return {generation_state.roster().machine_name(holdup->peer),
+          kPartNames.at(static_cast<size_t>(holdup->part)),
+          std::chrono::duration<double>(holdup->time).count(), 1};
+}
+
 }  // namespace
 
 using namespace std::chrono_literals;
@@ -389,6 +398,7 @@ monitoring::Update Recorder::take_update() {
     state.items_done = loop.done;
     state.items = loop.items;
     state.repairing = generation_state->is_repairing();
+    state.awaited = awaited_by(*generation_state);
   }
   return {std::move(state), std::exchange(news_, {})};
 }

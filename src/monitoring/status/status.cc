@@ -79,6 +79,28 @@ std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const Work
   return result;
 }
 
+std::vector<AwaitedMachine> awaited_by(const std::vector<WorkerState>& workers,
+                                       const WorkerState& foremost) {
+  std::vector<AwaitedMachine> all;
+  for (const WorkerState& worker : workers) {
+    const AwaitedMachine& own = worker.awaited;
+    if (own.workers == 0 || !is_member(worker, foremost) || is_silent(worker)) continue;
+    const auto same = std::ranges::find_if(all, [&](const AwaitedMachine& other) {
+      return other.machine == own.machine && other.part == own.part;
+    });
+    if (same == all.end()) {
+      all.push_back(own);
+    } else {
+      ++same->workers;
+      same->seconds = std::max(same->seconds, own.seconds);
+    }
+  }
+  std::ranges::sort(all, std::greater(), [](const AwaitedMachine& each) {
+    return std::pair(each.workers, each.seconds);
+  });
+  return all;
+}
+
 /// A count of copies holds only while all members of its generation are there.
 bool does_count_hold(const Status& status, const WorkerState& foremost, int workers_seen) {
   if (status.exit_code) {
@@ -192,6 +214,7 @@ Summary::Summary(const Status& status) {
   if (foremost.copies < 2 || foremost.awaits_repairs) foremost.survives = Margin::nothing;
   if (status.exit_code || foremost.stage < Stage::computing) return;
   waiting_for = laggards(status.workers, foremost);
+  awaited = awaited_by(status.workers, foremost);
 
   const PhaseName name(foremost.phase);
   if (items == 0 && name.parts == 1) return;
@@ -269,13 +292,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SickMachine::State, {{SickMachine::State::relieved,
                                                   {SickMachine::State::out, "out"},
                                                   {SickMachine::State::recovered, "recovered"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SickMachine, machine, part, slowdown, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AwaitedMachine, machine, part, seconds, workers)
 // A folder may have the status of an earlier version, which lacks some of these.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
                                                 rank, members, machines, copies, derived_arrays,
                                                 survives, generation, epoch, phase, phase_s,
                                                 trouble, repairing, awaits_repairs, run, items_done,
                                                 items, disk_quota_bytes, traffic, counters,
-                                                sick_machines, drained_machines)
+                                                sick_machines, drained_machines, awaited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -342,6 +366,7 @@ std::string to_line(const Status& status) {
               {"repairing", summary.repairing},
               {"sick_machines", job.sick_machines},
               {"trouble", job.trouble},
+              {"awaited", summary.awaited},
               {"fraction_done", or_null(summary.fraction_done)},
               {"seconds_left", or_null(summary.seconds_left)},
               {"run", job.run.words.empty() ? json() : json(job.run)},

@@ -47,6 +47,14 @@ struct SickMachine {
 /// What the job does about it, in words.
 const char* treatment_of(const SickMachine& sick);
 
+/// A machine that has left calls unanswered for over a second.
+struct AwaitedMachine {
+  std::string machine;
+  std::string part;    ///< "link", "disk" or "worker", as in rpc/resender.h.
+  double seconds = 0;  ///< Of the longest wait.
+  int workers = 0;     ///< How many have waited for it longer than for any other.
+};
+
 struct WorkerState {
   std::string name;
   Stage stage = Stage::starting;
@@ -67,6 +75,7 @@ struct WorkerState {
   std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
   bool repairing = false;
   bool awaits_repairs = false;  ///< Of any worker, on whatever host.
+  AwaitedMachine awaited;       ///< Its `workers` is 1, or 0 if there is none.
   RunProgress run;
   std::vector<SickMachine> sick_machines;
   std::set<std::string> drained_machines;  ///< For good.
@@ -154,6 +163,8 @@ struct Summary {
   /// The workers that hold up a sync, or are silent and so will hold up the next, as indices into
   /// `workers`.
   std::vector<size_t> waiting_for;
+  /// What those workers, or others, wait for in turn. The one with the most workers comes first.
+  std::vector<AwaitedMachine> awaited;
 };
 
 /// Nothing if there was no read.

@@ -39,5 +39,29 @@ TEST(Queues, BlocksPassThoseThatWaitForAStalledReplica) {
   });
 }
 
+TEST(Queues, AWriterKnowsWhetherALinkOrADiskHoldsItUp) {
+  for (const Holdup::Part part : {Holdup::Part::link, Holdup::Part::disk}) {
+    with_many_seeds({1, 1}, [&](Scenario scenario) {
+      scenario.failure_timeout = 5s;
+      Script script(scenario, {create_and_fill, change_every_extent, read_all});
+      script.run_to_epoch(1);
+      bool& is_frozen = script.machine(1).nodes[0]->disk.faults.is_frozen;
+      if (part == Holdup::Part::link) script.faults.hold_writes(script.machine(1), 3s);
+      if (part == Holdup::Part::disk) {
+        script.cluster.world.schedule(50ms, [&] { script.faults.set(is_frozen, true, false, 3s); });
+      }
+      const Duration until = script.cluster.world.now() + 2500ms;
+      script.run_until([&] { return script.cluster.world.now() > until; });
+      const GenerationState& writer =
+          *script.machine(0).nodes[0]->process->worker()->generation_state();
+      const Holdup holdup = writer.longest_holdup().value();
+      EXPECT_EQ(writer.roster().machine_name(holdup.peer), "m1");
+      EXPECT_EQ(holdup.part, part);
+      EXPECT_GT(holdup.time, 2s);
+      return script.finish();
+    });
+  }
+}
+
 }  // namespace
 }  // namespace epocharray::sim

@@ -175,6 +175,17 @@ Status status_of(std::initializer_list<Stage> stages) {
   return status;
 }
 
+TEST(Summary, NamesTheMachineThatMostWorkersAwait) {
+  using enum Stage;
+  Status status = status_of({draining, draining, draining, computing});
+  status.workers[0].awaited = {"node1", "disk", 30, 1};
+  status.workers[1].awaited = {"node7", "link", 14, 1};
+  status.workers[2].awaited = {"node7", "link", 2, 1};
+  const Status parsed = parse_status(to_line(status)).value();
+  EXPECT_THAT(status_text(parsed), testing::HasSubstr("awaits   the link to node7 (2 workers, 14"));
+  EXPECT_THAT(status_text(parsed), testing::HasSubstr("the disk on node1 (1 worker, 30"));
+}
+
 TEST(Summary, ASyncWaitsForThoseThatAreFurthestBehind) {
   using enum Stage;
   const auto waiting_for = [](const Status& status) { return Summary(status).waiting_for; };

@@ -42,10 +42,14 @@ std::vector<uint64_t> FlowJudge::judge(std::span<const Flow> flows) {
   for (auto& [connection, watched] : watched_) {
     // A round's message may be large, and would have to begin again while pings wait behind it.
     const bool is_control = watched.flow.traffic_class == TrafficClass::control;
-    const bool crawls =
-        watched.is_backed_up &&
-        watched.moved_bytes < (is_control ? bytes_in(tick_, kLeastCrawlBytesPerS) : least_bytes);
-    watched.crawling_ticks = crawls ? watched.crawling_ticks + 1 : 0;
+    const uint64_t least = is_control ? bytes_in(tick_, kLeastCrawlBytesPerS) : least_bytes;
+    // Acknowledgements come in bursts, so one tick says little.
+    watched.crawled_bytes += watched.moved_bytes;
+    ++watched.crawling_ticks;
+    if (!watched.is_backed_up ||
+        watched.crawled_bytes >= least * std::max(watched.crawling_ticks, kCrawlingTicks)) {
+      watched.crawled_bytes = watched.crawling_ticks = 0;
+    }
     if (watched.is_condemned || !has_run_out_of_patience(watched)) continue;
     watched.is_condemned = true;
     slow.push_back(connection);
@@ -74,6 +78,7 @@ FlowJudge::Watched FlowJudge::follow(const Flow& flow) const {
           moved_bytes,
           requests_wait || replies_wait,
           before.crawling_ticks,
+          before.crawled_bytes,
           is_quiet ? before.quiet_ticks + 1 : 0,
           before.is_condemned};
 }

@@ -30,6 +30,7 @@ class FlowJudge {
     uint64_t moved_bytes = 0;  // In the last tick.
     bool is_backed_up = false;
     int crawling_ticks = 0;
+    uint64_t crawled_bytes = 0;  // In those ticks.
     int quiet_ticks = 0;
     bool is_condemned = false;
   };

@@ -44,6 +44,13 @@ TEST(FlowJudge, ACrawlIsMeasuredAgainstWhatTheLinkHasCarried) {
   EXPECT_EQ(after(100 * kMegabyte), Ticks{5});
 }
 
+TEST(FlowJudge, ABurstOfAcknowledgementsDoesNotHideACrawl) {
+  const auto in_bursts = [](Flow& flow, int tick) {
+    acknowledge(flow, tick % 4 == 2 ? 45000 : 0, kMegabyte);
+  };
+  EXPECT_EQ(verdicts(8, in_bursts), Ticks{4});
+}
+
 TEST(FlowJudge, RepliesCanCrawlToo) {
   const auto trickle = [](Flow& flow, int) {
     flow.received_bytes += 8000;

@@ -6,8 +6,8 @@ endforeach()
 
 # What a user includes, and then what those headers need.
 ea_install_headers(
-  generate.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_results.h point_set.h
-  point_values.h remainders.h space.h sweep.h tiles.h traversal.h tree.h
+  generate.h kick_law.h load.h memory_tree.h motion.h node.h pair_counts.h point.h point_results.h
+  point_set.h point_values.h remainders.h space.h sweep.h tiles.h traversal.h tree.h
   files/body_output.h files/input.h files/output.h
   files/saved_tree.h fof/fof.h gravity/direct.h gravity/ewald.h gravity/simulation.h
   gravity/solver.h gravity/tree_forces.h knn/knn.h knn/search.h pairs/counts.h pairs/matches.h

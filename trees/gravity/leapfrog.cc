@@ -6,8 +6,8 @@
 #include <cmath>
 #include <utility>
 
-#include "dataflow/passes/integers.h"
 #include "epocharray/errors.hpp"
+#include "trees/motion/kick.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -39,17 +39,6 @@ Velocity64 after_opening_kick(const Measured& now, const Leapfrog::Step& step) {
   Velocity64 velocity = now.velocity;
   for (int axis = 0; axis < 3; ++axis) velocity[axis] += now.acceleration[axis] * step.opening_kick;
   return velocity;
-}
-
-/// The float32 above `value` if that lies more than `threshold` of the way to it from the one
-/// below.
-float dithered(double value, double threshold) {
-  constexpr float kBeyond = std::numeric_limits<float>::infinity();
-  const auto nearest = static_cast<float>(value);
-  if (nearest == value || !std::isfinite(nearest)) return nearest;
-  const float below = nearest < value ? nearest : std::nextafter(nearest, -kBeyond);
-  const float above = std::nextafter(below, kBeyond);
-  return (value - below) / (double{above} - below) <= threshold ? below : above;
 }
 
 }  // namespace
@@ -187,17 +176,8 @@ Measured Leapfrog::measure(const Point& point, const Force& force, const Setting
   return now;
 }
 
-/// The thresholds advance by the golden ratio, which spreads them more evenly than chance would. So
-/// the errors of N like kicks add up to about log N last bits, and not to the root of N.
 Velocity Leapfrog::kicked(const Measured& now, const Step& step, std::uint64_t id) const {
-  constexpr std::uint64_t kGoldenShare = 0x9e3779b97f4a7c15;  // Of 2^64.
-  const Velocity64 exact = after_opening_kick(now, step);
-  Velocity velocity{};
-  for (int axis = 0; axis < 3; ++axis) {
-    const std::uint64_t turn = mix(3 * id + axis) + state_.step * kGoldenShare;
-    velocity[axis] = dithered(exact[axis], static_cast<double>(turn) * 0x1p-64);
-  }
-  return velocity;
+  return dithered(after_opening_kick(now, step), id, state_.step);
 }
 
 Velocity64 Leapfrog::kicked64(const Measured& now, const Step& step) const {

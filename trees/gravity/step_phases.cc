@@ -37,15 +37,11 @@ StepRemainders remainders_for(const Leapfrog& leapfrog) {
   return leapfrog.state().step == 0 ? StepRemainders::fresh : StepRemainders::kept;
 }
 
-Motion move_or_drop(Job& job, const std::string& name, const Tree& tree, const Step& step,
-                    const Kick& kick, const std::function<void()>& clean_up) {
-  try {
-    return kick_and_drift(job, name, tree, step, kick);
-  } catch (const RefusedStep& refusal) {
-    drop(refusal.motion());
-    clean_up();
-    throw;
-  }
+KickLaw law_of(const Leapfrog& leapfrog, const Leapfrog::Step& step) {
+  using enum KickLaw::Rounding;
+  const Physics& physics = leapfrog.physics();
+  return {physics.gravitational_constant * physics.mass_scale, leapfrog.state().closing_kick,
+          step.opening_kick, physics.has_remainders ? remainders : dithered, leapfrog.state().step};
 }
 
 bool suit_memory(const Layout& layout, std::uint64_t bodies) {

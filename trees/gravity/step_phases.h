@@ -3,6 +3,7 @@
 #pragma once
 
 #include "trees/gravity/memory_steps.h"
+#include "trees/kick_law.h"
 #include "trees/motion.h"
 
 namespace epocharray::trees::gravity {
@@ -12,10 +13,20 @@ void contribute(const Phase& phase, const Survey& survey);
 Survey survey_in(const PassResults& results);
 
 StepRemainders remainders_for(const Leapfrog& leapfrog);
+/// What `Leapfrog::kick` does to the velocities.
+KickLaw law_of(const Leapfrog& leapfrog, const Leapfrog::Step& step);
 /// `kick_and_drift` for a run, which can't go on without some of its bodies. If the step is
 /// refused, this drops the points, calls `clean_up`, and throws.
 Motion move_or_drop(Job& job, const std::string& name, const Tree& tree, const Step& step,
-                    const Kick& kick, const std::function<void()>& clean_up);
+                    const auto& kick, const std::function<void()>& clean_up) {
+  try {
+    return kick_and_drift(job, name, tree, step, kick);
+  } catch (const RefusedStep& refusal) {
+    drop(refusal.motion());
+    clean_up();
+    throw;
+  }
+}
 
 /// Whether that many fast bodies fit in one worker's memory, and take their steps sooner there than
 /// in passes. It asks the cluster that the run began with, so that failures change nothing.

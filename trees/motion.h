@@ -1,6 +1,7 @@
 // Moving a tree's points, and sorting them again in the same pass that computes their forces.
 #pragma once
 
+#include "trees/kick_law.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees {
@@ -35,6 +36,25 @@ class RefusedStep : public UnusableRow {
 /// in exactly one batch. A point may also appear in a second batch without being active there, and
 /// the kick must then ignore it.
 using Kick = std::function<void(const Batch& batch, std::span<ActivePoint> active)>;
+
+/// A kick that changes only the velocities, by a law. A step can then save just the accelerations
+/// with two copies, and derive the moved points from them. For that it rounds them first.
+struct ForceKick {
+  KickLaw law;
+  /// The bound on the rms of |error| / |acceleration|. The rounding takes up to an eighth of it.
+  double accuracy = 0;
+  /// Finds the acceleration of each active point.
+  std::function<void(const Batch& batch, std::span<const ActivePoint> active,
+                     std::span<Acceleration> into)>
+      pull;
+  /// Is shown the accelerations that the law is about to apply. May be empty.
+  std::function<void(const Batch& batch, std::span<const ActivePoint> active,
+                     std::span<const Acceleration> accelerations)>
+      witness = nullptr;
+
+  /// The same kick without a log.
+  Kick unlogged() const;
+};
 
 /// What will be done with a Motion.
 enum class Then {
@@ -71,6 +91,11 @@ struct Step {
 /// RefusedStep if a point would get a coordinate that is not usable.
 Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
                       const Kick& kick);
+/// The same with a kick that can be logged. With a `next_dt`, the rebuilt tree's points may
+/// have one copy (README.md). So that is a promise that the next step will use the tree up, with a
+/// ForceKick. The tree will not be saved or described, nor outlive the present step of a Job::loop.
+Motion kick_and_drift(Job& job, const std::string& name, const Tree& tree, const Step& step,
+                      const ForceKick& kick);
 
 /// Completes the tree of the moved points.
 Tree rebuild(Job& job, const Motion& motion);

@@ -29,10 +29,12 @@ constexpr std::uint64_t kLeastPointsThatMove = 10'000;
 constexpr std::size_t kProbes = 1000;
 
 /// The first kick is half of one, which puts the velocities between the positions' times.
+double kick_of(int step) { return step == 1 ? kTimeStep / 2 : kTimeStep; }
+
+/// What a step should do, for the check.
 void accelerate(Velocity& velocity, const trees::gravity::Force& force, int step) {
-  const double dt = step == 1 ? kTimeStep / 2 : kTimeStep;
   for (int axis = 0; axis < 3; ++axis) {
-    velocity[axis] = static_cast<float>(velocity[axis] + force.acceleration[axis] * dt);
+    velocity[axis] = static_cast<float>(velocity[axis] + force.acceleration[axis] * kick_of(step));
   }
 }
 
@@ -50,6 +52,28 @@ class ProbeIds {
   std::vector<std::uint64_t> ids_;
   std::bitset<1 << 16> filter_;
 };
+
+using ForcesOf = std::function<std::span<const trees::gravity::Force>(const trees::Batch& batch)>;
+
+/// The check judges the accelerations that are applied, so any rounding counts as error.
+trees::ForceKick gravity_kick(int step, const ProbeIds& probes, const ForcesOf& forces_of) {
+  using Active = std::span<const trees::ActivePoint>;
+  const auto pull = [forces_of](const trees::Batch& batch, Active active,
+                                std::span<trees::Acceleration> into) {
+    const auto forces = forces_of(batch);
+    for (std::size_t i = 0; i < active.size(); ++i) into[i] = forces[active[i].place].acceleration;
+  };
+  const auto witness = [&probes](const trees::Batch& batch, Active active,
+                                 std::span<const trees::Acceleration> applied) {
+    for (std::size_t i = 0; i < active.size(); ++i) {
+      const Point& point = batch.points[active[i].place];
+      if (!probes.contains(point.id)) continue;
+      batch.phase.gather("probes", point.id,
+                         ForceProbe{join(source_of(point), active[i].state), {applied[i]}});
+    }
+  };
+  return {{.opening = kick_of(step)}, kGravity.accuracy, pull, witness};
+}
 
 class MainJob {
  public:
@@ -167,20 +191,23 @@ class MainJob {
     stages_.time(name, [&] {
       trees::TreeNeighbours search(job_, tree_, {.k = kNeighbours});
       trees::gravity::TreeForces solver(job_, tree_, kGravity);
-      const auto kick = [&](const trees::Batch& batch, std::span<trees::ActivePoint> active) {
+      const auto solve = [&](const trees::Batch& batch) {
         const std::uint64_t before = solver.work().interactions();
         const auto forces = solver.of(batch);
         batch.phase.sum("interactions", solver.work().interactions() - before);
-        if (step == 1) add_neighbourhoods(search, batch, active);
-        for (auto& [i, state] : active) {
-          if (probes.contains(batch.points[i].id)) {
-            const Point point = join(source_of(batch.points[i]), state);
-            batch.phase.gather("probes", point.id, ForceProbe{point, forces[i]});
-          }
-          accelerate(state.velocity, forces[i], step);
-        }
+        return forces;
       };
-      motion = kick_and_drift(job_, name, tree_, plan, kick);
+      const auto with_search = [&](const trees::Batch& batch,
+                                   std::span<trees::ActivePoint> active) {
+        const auto forces = solve(batch);
+        add_neighbourhoods(search, batch, active);
+        gravity_kick(step, probes, [&](const trees::Batch&) {
+          return forces;
+        }).unlogged()(batch, active);
+      };
+      motion = step == 1
+                   ? kick_and_drift(job_, name, tree_, plan, with_search)
+                   : kick_and_drift(job_, name, tree_, plan, gravity_kick(step, probes, solve));
     });
     if (drift_of(step)) migrant_shares_.push_back(motion.migrant_share);
     interactions_ += motion.results.integer("interactions", Reduce::sum);

@@ -239,9 +239,9 @@ struct Recipe {
 class Job;
 
 namespace detail {
-/// For the tree codes, and no part of the API. As Job::derive, but `make_all` fills the arrays the
-/// first time, in phases of its own. After a loss those phases find the recipe's values in the
-/// arrays. So they must write each record once, with that value, and must not read it before.
+/// For the tree codes; no part of the API. As Job::derive, but the phases of `make_all` first fill
+/// the arrays, and may fill the last source too. After a loss they find the recipe's values there.
+/// So they must write each record once, with that value, and must not read it before.
 void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all);
 }  // namespace detail
 

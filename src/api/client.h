@@ -105,8 +105,9 @@ class Client {
   /// Ends the job for everyone. `message` is used if no phase has failed.
   void fail_job(const std::string& message);
 
-  /// As in Job. These five are in derived.cc.
+  /// As in Job. These six are in derived.cc.
   void derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all);
+  void derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all);
   /// Collective. Makes one attempt to remake the lost extents of derived arrays.
   void remake_if_due();
   /// Throws UsageError if a derivation forbids the write.
@@ -246,6 +247,7 @@ class Client {
   KeptReads kept_reads_;
   Recipes recipes_;
   std::atomic<ArrayId> recipe_at_work_{};  // It is making its arrays for the first time.
+  std::atomic<ArrayId> source_to_fill_{};  // That making may still write it.
   std::atomic<uint32_t> remake_edges_ = 0;
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};

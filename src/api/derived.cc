@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "api/client.h"
+#include "base/check.h"
 #include "base/log.h"
 
 namespace epocharray {
@@ -131,8 +132,17 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
   }
 }
 
+void Client::derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all) {
+  EA_CHECK(!recipe.sources.empty());
+  derive(recipe, [&](const Recipe&) {
+    const ArrayId outer = source_to_fill_.exchange(id_of(recipe.sources.back()));
+    const Finally end([&] { source_to_fill_ = outer; });
+    make_all();
+  });
+}
+
 void Client::check_may_write(const ArrayState& array) const {
-  array.check_is_no_source();
+  if (array.id != source_to_fill_ || is_running_recipe()) array.check_is_no_source();
   if (array.is_derived() && !is_remaking() && array.recipe != recipe_at_work_) {
     throw UsageError(
         fmt::format("array '{}' is derived, so only its recipe may write it", array.info.name));
@@ -246,7 +256,7 @@ bool Client::try_to_drop_derived() {
 }
 
 void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all) {
-  job.client_->derive(recipe, [&](const Recipe&) { make_all(); });
+  job.client_->derive_in_phases(recipe, make_all);
 }
 
 }  // namespace detail

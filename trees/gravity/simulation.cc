@@ -130,13 +130,18 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
     const Settings settings = leapfrog_.settings();
     TreeForces solvers(job_, *tree_, settings);
-    const auto kick = [&](const Batch& batch, std::span<ActivePoint> active) {
+    const auto pull = [&](const Batch& batch, std::span<const ActivePoint> active,
+                          std::span<Acceleration> into) {
       const std::span<const Force> forces = solvers.of(batch);
       StoredTreeReader reader(*tree_);
       const auto paces =
           paces_of(batch.points, forces, reader, leapfrog_, frame_of(leapfrog_, reader));
-      Survey found{leapfrog_.kick(batch.points, forces, settings, step, active), {}};
-      for (const ActivePoint& point : active) found.add(paces[point.place]);
+      Survey found;
+      for (Acceleration* next = into.data(); const ActivePoint& point : active) {
+        leapfrog_.measure(batch.points[point.place], forces[point.place], settings, found.sums);
+        found.add(paces[point.place]);
+        *next++ = forces[point.place].acceleration;
+      }
       if (stepping == Stepping::individual) {
         const auto rungs =
             Rungs(leapfrog_, individual_.lightest).of(batch.points, forces, paces, reader);
@@ -144,7 +149,12 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
       }
       contribute(batch.phase, found);
     };
-    Motion moved = move_or_drop(job_, "gravity", *tree_, plan, kick, [&] { solvers.finish(); });
+    const ForceKick kick{law_of(leapfrog_, step), settings.accuracy, pull};
+    const auto move = [&](const auto& how) {
+      return move_or_drop(job_, "gravity", *tree_, plan, how, [&] { solvers.finish(); });
+    };
+    // The next of the individual steps may be split, which can't be logged.
+    Motion moved = stepping == Stepping::global ? move(kick) : move(kick.unlogged());
     solvers.finish();
     return moved;
   }();

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "trees/gravity/memory_steps.h"
-#include "trees/kick_law.h"
 #include "trees/motion.h"
 
 namespace epocharray::trees::gravity {

@@ -16,6 +16,7 @@ class ArrivalBatch {
 
   /// Its points are copies.
   const Batch& batch() const { return batch_; }
+  std::span<const std::uint32_t> places() const { return places_; }
   Point& original_of(std::uint32_t place) const { return arrivals_[places_[place]]; }
 
  private:

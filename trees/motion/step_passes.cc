@@ -4,9 +4,11 @@
 #include "dataflow/passes/arrays.h"
 #include "trees/motion/arrivals.h"
 #include "trees/motion/drift.h"
+#include "trees/motion/force_log.h"
+#include "trees/motion/kick.h"
+#include "trees/motion/replay.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/stored/batch_pass.h"
-#include "trees/stored/derived_points.h"
 #include "trees/stored/unusable.h"
 
 namespace epocharray::trees {
@@ -15,19 +17,39 @@ namespace {
 constexpr char kStrays[] = "motion.strays";
 /// The memory for each point of a bucket while it is collected and sorted.
 constexpr std::uint64_t kBytesPerPoint = sizeof(Point) + LocalTree::kWorkspaceBytes;
-/// Nine buckets in ten have at most this many times the mean number of points.
-constexpr double kUsualBucketShare = 1.15;
 /// A batch of arrivals is announced this many points before it is due. A prefetcher needs one turn
 /// to get the nodes around it, and another for the points.
 constexpr std::uint64_t kAnnouncedPoints = 2 * Batch::kMaxPoints;
 
+/// With a `log`, the accelerations are rounded first. Arrivals have `places`.
+void kick_by_law(const ForceKick& kick, const Batch& batch, std::span<ActivePoint> active,
+                 ForceLogWriter* log, std::span<const std::uint32_t> places) {
+  const auto memory = std::make_unique_for_overwrite<Acceleration[]>(active.size());
+  const std::span accelerations(memory.get(), active.size());
+  kick.pull(batch, active, accelerations);
+  if (log != nullptr) log->add(accelerations, places);
+  if (kick.witness) kick.witness(batch, active, accelerations);
+  accelerate(kick.law, batch.points, accelerations, active);
+}
+
 /// Kicks a batch's points, or those of them that are chosen. For one thread.
 class Kicker {
  public:
-  explicit Kicker(const Kick& kick) : kick_(kick) {}
+  explicit Kicker(const StepPasses& passes) : passes_(passes) {}
+  /// If the step is logged, this logs the kicks of the points that the bucket will hold.
+  Kicker(const StepPasses& passes, std::uint64_t bucket) : passes_(passes), bucket_(bucket) {
+    const SavedStep& saved = passes.saved;
+    if (!saved.is_logged()) return;
+    const StepFactors factors{passes.forces->law, saved.step.dt,
+                              saved.old.migration ? saved.old.migration->dt() : 0,
+                              saved.step.remainders != StepRemainders::none};
+    log_.emplace(factors, passes.forces->accuracy,
+                 saved.history.buckets().points_of(bucket).size());
+  }
 
   /// Returns the points for which `is_active` holds, kicked. Valid until the next call.
-  std::span<const ActivePoint> run(const Batch& batch, auto is_active) {
+  std::span<const ActivePoint> run(const Batch& batch, auto is_active,
+                                   std::span<const std::uint32_t> places) {
     active_.resize(std::max(active_.size(), batch.points.size()));  // Growing fills with zeros.
     ActivePoint* const active = active_.data();
     std::size_t count = 0;
@@ -38,15 +60,26 @@ class Kicker {
       active[count].state = state_of(point);
       count += is_active(point);
     }
-    if (kick_ && count > 0) kick_(batch, {active_.data(), count});
-    return {active_.data(), count};
+    if (count > 0 && log_) {
+      kick_by_law(*passes_.forces, batch, {active, count}, &*log_, places);
+    } else if (count > 0 && passes_.kick) {
+      passes_.kick(batch, {active, count});
+    }
+    return {active, count};
   }
-  std::span<const ActivePoint> run(const Batch& batch) {
-    return run(batch, [](const Point&) { return true; });
+  std::span<const ActivePoint> run(const Batch& batch, std::span<const std::uint32_t> places = {}) {
+    return run(
+        batch, [](const Point&) { return true; }, places);
+  }
+
+  void finish() {
+    if (log_) put_log(passes_.saved.history.steps.back(), bucket_, log_->finish());
   }
 
  private:
-  const Kick& kick_;
+  const StepPasses& passes_;
+  std::uint64_t bucket_ = 0;
+  std::optional<ForceLogWriter> log_;
   std::vector<ActivePoint> active_;
 };
 
@@ -122,7 +155,7 @@ class BucketMover {
         phase_(phase),
         cell_(tree_.buckets, bucket),
         drift_(drift_of(passes.saved, cell_.box())),
-        kicker_(passes.kick),
+        kicker_(passes, bucket),
         room_(points.first(points.size() - tree_.migration->arrivals(bucket))),
         arrivals_(tree_, phase, bucket, points.subspan(room_.size()), workspace,
                   /*needs_trees=*/passes.kick != nullptr) {}
@@ -131,9 +164,9 @@ class BucketMover {
   /// kicked there, as an arrival.
   void add(Batch batch) {
     batch.upcoming_scattered = arrivals_.due_by(batch.range().end + kAnnouncedPoints);
-    const std::span<const ActivePoint> active =
-        kicker_.run(batch, [forecast = Migration::Forecast(*tree_.migration, cell_)](
-                               const Point& point) { return forecast.stays(point); });
+    const auto stays = [forecast = Migration::Forecast(*tree_.migration, cell_)](
+                           const Point& point) { return forecast.stays(point); };
+    const std::span<const ActivePoint> active = kicker_.run(batch, stays, {});
     EA_CHECK(active.size() <= room_.size());
     move_points(drift_, batch, active, room_.data(),
                 [&](const Point& point) { note_stray(point); });
@@ -145,6 +178,7 @@ class BucketMover {
     move_arrivals_due_by(tree_.layout.points);
     EA_CHECK(room_.empty());
     phase_.sum(kStrays, strays_);
+    kicker_.finish();
   }
 
  private:
@@ -154,7 +188,7 @@ class BucketMover {
       const std::unique_ptr<ArrivalBatch> due = arrivals_.take();
       Batch batch = due->batch();
       batch.upcoming_scattered = arrivals_.due_by(index + kAnnouncedPoints);
-      for (const auto& [place, state] : kicker_.run(batch)) {
+      for (const auto& [place, state] : kicker_.run(batch, due->places())) {
         Point& moved = due->original_of(place);
         if (!move_point(drift_, phase_, batch.points[place], state, moved)) note_stray(moved);
       }
@@ -173,21 +207,89 @@ class BucketMover {
   std::uint64_t strays_ = 0;
 };
 
-/// -1 if the bucket is empty.
+BatchPass::Cut by_buckets(const Tree& tree) {
+  return [&tree](std::uint64_t bucket) { return tree.buckets.points_of(bucket); };
+}
+
+/// A pass whose items each collect a bucket of the next tree.
+class BucketPass {
+ public:
+  struct Collected {
+    std::span<Point> points;
+    std::span<std::uint64_t> workspace;  ///< To sort them.
+  };
+
+  BucketPass(const StepPasses& passes, const Buckets& buckets)
+      : passes_(passes),
+        buckets_(buckets),
+        scratch_(passes.job,
+                 kUsualBucketShare * buckets.total_points() / buckets.count() * kBytesPerPoint,
+                 buckets.most_points() * kBytesPerPoint),
+        batches_(passes.job, passes.saved.old, by_buckets(passes.saved.old)) {}
+
+  /// It refers to this object.
+  Pass pass(const Schedule& schedule, const BatchPass::ItemBody& body) {
+    Pass pass = batches_.pass(passes_.name, schedule, body);
+    pass.is_cpu_bound = passes_.kick != nullptr;
+    return pass;
+  }
+
+  /// Valid until the thread's next call.
+  Collected collect(Phase& phase, std::uint64_t bucket) {
+    const std::uint64_t count = buckets_.points_of(bucket).size();
+    const std::span memory = scratch_.for_item(count * kBytesPerPoint);
+    const std::span points(reinterpret_cast<Point*>(memory.data()), count);
+    const std::span workspace(reinterpret_cast<std::uint64_t*>(points.data() + count),
+                              count * LocalTree::kWorkspaceWords);
+    Phase::overlap_saves([&] {
+      BucketMover mover(passes_, phase, bucket, points, workspace);
+      batches_.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
+      mover.finish();
+    });
+    if (const auto next = batches_.next_item()) passes_.saved.old.migration->prefetch(*next);
+    return {points, workspace};
+  }
+
+ private:
+  const StepPasses& passes_;
+  const Buckets& buckets_;
+  ItemScratch scratch_;
+  BatchPass batches_;
+};
+
+/// The direction alternates with the trees' numbers, so that a step begins with the blocks that the
+/// pass before it has left in the caches.
+bool has_even_number(const Tree& tree) { return (tree.points.name().back() - '0') % 2 == 0; }
+
+double stray_share_in(const PassResults& results, const Tree& tree) {
+  return results.integer(kStrays, Reduce::sum) / (tree.layout.points + 1.0);
+}
+
+}  // namespace
+
+Kick ForceKick::unlogged() const {
+  return [kick = *this](const Batch& batch, std::span<ActivePoint> active) {
+    kick_by_law(kick, batch, active, nullptr, {});
+  };
+}
+
 int home_of(const Tree& tree, std::uint64_t bucket) {
   const Range points = tree.buckets.points_of(bucket);
   return points.empty() ? -1 : tree.points.home_of(points.begin + points.size() / 2);
 }
 
-BatchPass::Cut by_buckets(const Tree& tree) {
-  return [&tree](std::uint64_t bucket) { return tree.buckets.points_of(bucket); };
+std::string name_after(const Tree& old) {
+  const History& history = history_of(old);
+  for (int number = 0;; ++number) {
+    std::string name = old.name + ".tree" + std::to_string(number);
+    const auto has_it = [&](const LoggedStep& step) { return step.from.points.name() == name; };
+    if (name != old.points.name() && std::ranges::none_of(history.steps, has_it)) return name;
+  }
 }
 
-}  // namespace
-
-DiskBudget StepPasses::budget() const {
+DiskBudget StepPasses::budget(bool wants_to_log) const {
   const Tree& tree = saved.old;
-  DiskBudget::Rewrite rewrite{.consumed = consumed_by(*this)};
+  DiskBudget::Rewrite rewrite{.consumed = consumed_by(*this), .wants_to_log = wants_to_log};
   if (kick) {
     rewrite.kept = {tree.points.sources()};
     rewrite.added_bytes = saved.step.filled_bytes;
@@ -202,42 +304,61 @@ DiskBudget StepPasses::budget() const {
                          Migration::kSafeShare * std::abs(last.dt());
     }
   }
-  if (tree.derived) rewrite.beside.push_back(tree.derived->runs.records());
+  if (tree.derived && tree.derived->runs) rewrite.beside.push_back(tree.derived->runs->records());
+  std::ranges::copy(history_of(tree).large_arrays(), std::back_inserter(rewrite.beside));
   return {job, tree.layout, rewrite};
 }
 
 PassResults StepPasses::move_into_tree(const DiskBudget& budget, const Buckets& buckets) const {
   const Tree& old = saved.old;
-  TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, old.points.name(),
-                    saved.step.next_dt, [&](std::uint64_t bucket) { return home_of(old, bucket); });
-  ItemScratch scratch(job, kUsualBucketShare * old.layout.points / buckets.count() * kBytesPerPoint,
-                      buckets.most_points() * kBytesPerPoint);
-  // The direction alternates with the trees' names, so that a step begins with the blocks that the
-  // pass before it has left in the caches.
-  const Pace pace = budget.pace(buckets.count(), old.points.name().ends_with('0'));
-  BatchPass batches(job, old, by_buckets(old));
-  const auto body = [&](Phase& phase, std::uint64_t bucket) {
-    const std::uint64_t count = buckets.points_of(bucket).size();
-    const std::span memory = scratch.for_item(count * kBytesPerPoint);
-    const std::span points(reinterpret_cast<Point*>(memory.data()), count);
-    const std::span workspace(reinterpret_cast<std::uint64_t*>(points.data() + count),
-                              count * LocalTree::kWorkspaceWords);
-    Phase::overlap_saves([&] {
-      BucketMover mover(*this, phase, bucket, points, workspace);
-      batches.for_each_batch(phase, bucket, [&](const Batch& batch) { mover.add(batch); });
-      mover.finish();
-    });
-    if (const auto next = batches.next_item()) old.migration->prefetch(*next);
+  TreeWriter writer(job, {old.name, old.layout, old.space, old.shape, buckets}, name_after(old),
+                    saved.step.next_dt, std::bind_front(home_of, std::cref(old)));
+  const Pace pace = budget.pace(buckets.count(), has_even_number(old));
+  const bool is_base = saved.is_logged() && !old.derived;
+  BucketPass collector(*this, buckets);
+  Pass pass = collector.pass(pace.schedule, [&](Phase& phase, std::uint64_t bucket) {
+    const auto [points, workspace] = collector.collect(phase, bucket);
     writer.write(phase, bucket, points, workspace);
-    if (pace.must_discard(bucket)) discard_input(*this, old.buckets.points_of(bucket));
-  };
-  Pass pass = batches.pass(name, pace.schedule, body);
+    if (!is_base && pace.must_discard(bucket)) discard_input(*this, old.buckets.points_of(bucket));
+  });
   pass.most_begun = pace.most_begun;
-  pass.is_cpu_bound = kick != nullptr;
-  PassResults results = writer.run(std::move(pass));
+  PassResults results;
+  const auto run = [&] { results = writer.run(std::move(pass)); };
+  std::shared_ptr<const DerivedPoints> derived;
+  if (saved.is_logged()) {
+    derived = derive_from(job, saved.history, writer.tree(), run);
+  } else {
+    run();
+  }
   saved.next = writer.tree();
-  saved.stray_share = results.integer(kStrays, Reduce::sum) / (old.layout.points + 1.0);
+  saved.next->derived = derived;
+  saved.stray_share = stray_share_in(results, old);
   return results;
+}
+
+PassResults StepPasses::kick_into_log() const {
+  const Tree& old = saved.old;
+  Schedule schedule = Schedule::even(old.buckets.count(), old.layout.shards, 1);
+  if (has_even_number(old)) schedule = schedule.backwards();
+  if (old.migration) {
+    BucketPass collector(*this, saved.history.buckets());
+    PassResults results =
+        run_pass(job, collector.pass(schedule, std::bind_front(&BucketPass::collect, &collector)));
+    saved.stray_share = stray_share_in(results, old);
+    return results;
+  }
+  BatchPass batches(job, old, by_buckets(old));
+  return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t bucket) {
+    Kicker kicker(*this, bucket);
+    const Drift drift = drift_of(saved);
+    batches.for_each_batch(phase, bucket, [&](const Batch& batch) {
+      for (const auto& [place, state] : kicker.run(batch)) {
+        Point moved;  // Only to refuse it now if it is unusable.
+        move_point(drift, phase, batch.points[place], state, moved);
+      }
+    });
+    kicker.finish();
+  }));
 }
 
 PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
@@ -253,7 +374,7 @@ PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
   BatchPass batches(job, old, std::bind_front(&Layout::item, &layout));
   const auto body = [&](Phase& phase, std::uint64_t item) {
     output.prefetch(layout.item(item), Intent::overwrite);
-    Kicker kicker(kick);
+    Kicker kicker(*this);
     batches.for_each_batch(phase, item, [&](const Batch& batch) {
       const std::span<const ActivePoint> active = kicker.run(batch);
       Phase::repeatable([&] { write_moved(drift_of(saved), batch, active, output, as_changes); });
@@ -280,7 +401,7 @@ PassResults StepPasses::kick_in_place(double& migrant_share) const {
   BatchPass batches(job, tree, by_buckets(tree));
   const auto body = [&](Phase& phase, std::uint64_t bucket) {
     auto migrants = migration.writer(phase, bucket, /*may_store_early=*/true);
-    Kicker kicker(kick);
+    Kicker kicker(*this);
     const Drift drift = drift_of(saved);
     std::vector<PointState> kicked;
     batches.for_each_batch(phase, bucket, [&](const Batch& batch) {

@@ -198,7 +198,7 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
   }
   TreeWriter writer(job,
                     {loaded.name, loaded.layout, loaded.space, shape, std::move(loaded.buckets)},
-                    "", next_dt, first_homes(job, loaded));
+                    loaded.name + ".tree0", next_dt, first_homes(job, loaded));
   auto derived = GroupBuilder(job, writer, loaded.runs, loaded.plan).run(life);
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
   if (!derived) job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });

@@ -1,70 +1,104 @@
 #include "trees/sort/derived_points.h"
 
 #include "dataflow/passes/arrays.h"
-#include "trees/memory/local_tree.h"
 #include "trees/stored/derived_points.h"
 
 namespace epocharray::trees {
 namespace {
 
+/// Whether it is the stem and one digit, or belongs to an array of such a name.
+bool is_numbered(std::string_view name, std::string_view stem) {
+  if (!name.starts_with(stem)) return false;
+  name.remove_prefix(stem.size());
+  return !name.empty() && name[0] >= '0' && name[0] <= '9' && (name.size() == 1 || name[1] == '.');
+}
+
+void sort_again(Job& job, const Runs& runs, const Tree& tree, std::uint64_t bucket) {
+  const std::uint64_t count = tree.buckets.points_of(bucket).size();
+  const Scratch memory =
+      memory_for_remake(job, tree.layout, count * (sizeof(Point) + LocalTree::kWorkspaceBytes));
+  const std::span points(reinterpret_cast<Point*>(memory.get()), count);
+  runs.read({bucket, bucket + 1}, std::as_writable_bytes(points));
+  write_again(tree, bucket, points,
+              {reinterpret_cast<std::uint64_t*>(points.data() + count),
+               count * LocalTree::kWorkspaceWords});
+}
+
+}  // namespace
+
 /// A remake comes in the middle of a pass, which keeps its share of the cache. A bucket that might
 /// not fit beside that share gets memory from outside the cache: to fail would be worse.
-Scratch memory_for_bucket(Job& job, const Layout& layout, std::uint64_t bytes) {
-  const auto outside = [&] { return std::make_shared_for_overwrite<std::byte[]>(bytes); };
+Scratch memory_for_remake(Job& job, const Layout& layout, std::uint64_t bytes) {
+  const auto outside = [&] { return Scratch(std::make_unique_for_overwrite<std::byte[]>(bytes)); };
   try {
-    return bytes <= layout.thread_bytes / 2 ? job.scratch(bytes) : outside();
+    return bytes > 0 && bytes <= layout.thread_bytes / 2 ? job.scratch(bytes) : outside();
   } catch (const CacheExhausted&) {
     return outside();
   }
 }
 
-/// It must give the order that TreeWriter::write gave.
-void sort_again(Job& job, const Tree& tree, const Runs& runs, std::uint64_t bucket) {
-  const Range place = tree.buckets.points_of(bucket);
-  std::size_t bytes = place.size() * (sizeof(Point) + LocalTree::kWorkspaceBytes) + alignof(Point);
-  const Scratch memory = memory_for_bucket(job, tree.layout, bytes);
-  void* start = memory.get();
-  const std::span points(static_cast<Point*>(std::align(alignof(Point), 0, start, bytes)),
-                         place.size());
-  const std::span workspace(reinterpret_cast<std::uint64_t*>(points.data() + points.size()),
-                            points.size() * LocalTree::kWorkspaceWords);
-  runs.read({bucket, bucket + 1}, std::as_writable_bytes(points));
+void sort_as_written(const Tree& tree, std::uint64_t bucket, std::span<const Point> points,
+                     std::span<std::uint64_t> workspace,
+                     const std::function<LocalTree::LeafSink()>& begin_try) {
   LocalTree local;
   for (const std::uint32_t min_leaf_points : {1U, tree.nodes.safe_leaf_points()}) {
-    Appender sources(tree.points.sources(), place, 1, /*keeps_cached=*/true);
-    Appender states(tree.points.states(), place, 1, /*keeps_cached=*/true);
-    const auto append = [&](std::span<const Point> leaf) {
-      sources.append(leaf);
-      states.append(leaf);
-    };
-    local.build(points, workspace, tree.shape, append, min_leaf_points);
+    local.build(points, workspace, {tree.shape.leaf_points}, begin_try(), min_leaf_points);
     if (tree.nodes.fits(tree.buckets, bucket, local)) return;
   }
 }
 
-}  // namespace
+void write_again(const Tree& tree, std::uint64_t bucket, std::span<const Point> points,
+                 std::span<std::uint64_t> workspace) {
+  const Range place = tree.buckets.points_of(bucket);
+  std::optional<Appender<SourcePoint>> sources;
+  std::optional<Appender<PointState>> states;
+  sort_as_written(tree, bucket, points, workspace, [&] {
+    sources.emplace(tree.points.sources(), place, 1, /*keeps_cached=*/true);
+    states.emplace(tree.points.states(), place, 1, /*keeps_cached=*/true);
+    return [&](std::span<const Point> leaf) {
+      sources->append(leaf);
+      states->append(leaf);
+    };
+  });
+}
 
-std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, const Runs& runs,
-                                                   const std::function<void()>& build) {
+void derive_buckets(Job& job, const Tree& tree, std::vector<RawArray> sources,
+                    const std::function<void(const Tree& own, std::uint64_t bucket)>& make,
+                    const std::function<void()>& build) {
   job.parameter("version of the bucket sort", LocalTree::kOrderVersion);
   const auto own = std::make_shared<Tree>(tree);
   own->points = tree.points.with_states(tree.points.states());  // No step locks this handle.
-  Recipe recipe{
+  const Recipe recipe{
       .arrays = {tree.points.sources(), tree.points.states()},
-      .sources = runs.arrays(),
+      .sources = std::move(sources),
       .parts = tree.buckets.count(),
       .records_of = [own](std::uint64_t bucket) { return own->buckets.points_of(bucket); },
-      .make = [&job, own, runs](Phase&,
-                                std::uint64_t bucket) { sort_again(job, *own, runs, bucket); }};
-  recipe.sources.push_back(tree.buckets.offsets().array());
+      .make = [own, make](Phase&, std::uint64_t bucket) { make(*own, bucket); }};
   epocharray::detail::derive_in_phases(job, recipe, build);
+}
+
+std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, const Runs& runs,
+                                                   const std::function<void()>& build) {
+  std::vector<RawArray> sources = runs.arrays();
+  sources.push_back(tree.buckets.offsets().array());
+  derive_buckets(job, tree, std::move(sources), std::bind_front(sort_again, std::ref(job), runs),
+                 build);
   return std::make_shared<DerivedPoints>(DerivedPoints{runs, tree.points.states()});
 }
 
 void drop_abandoned_points(Job& job, const std::string& name) {
+  bool has_logs = false;
   for (const ArrayInfo& info : job.arrays()) {
     if (!info.name.starts_with(name + ".tree")) continue;
+    has_logs =
+        has_logs || (is_numbered(info.name, name + ".tree") && info.name.ends_with(kLogSuffix));
     if (const RawArray array = job.open(info.name, info.type); array.is_derived()) array.drop();
+  }
+  if (!has_logs) return;
+  // A history has more names than the next trees may ever reuse.
+  for (const ArrayInfo& info : job.arrays()) {
+    if (is_numbered(info.name, name + ".tree") || is_numbered(info.name, name + ".planes.offsets"))
+      job.open(info.name, info.type).drop();
   }
 }
 

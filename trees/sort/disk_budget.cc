@@ -1,5 +1,7 @@
 #include "trees/sort/disk_budget.h"
 
+#include <absl/strings/numbers.h>
+
 #include <atomic>
 #include <cmath>
 
@@ -35,12 +37,33 @@ constexpr double kSmallestLastPhase = 0.1;
 constexpr double kBudgetToDerive = 1.5;
 constexpr double kHardLimit = 1.56;
 constexpr double kSmallestPhaseAfterDerived = 0.1;
+/// Switches on the steps with a log of forces, and says how many times the points' size the disks
+/// may then hold. With 4.5, a long run writes a quarter less, and sends over a third less. That is
+/// off because three times are promised. With 3 the gains are a third as large, and a run reads and
+/// computes more. A slow machine also holds up all readers of its only copies. Turn it on where
+/// the links set the pace, the hosts are alike, and the disks are ample (journal/force-logs.md).
+constexpr char kDiskForLogs[] = "EPOCHARRAY_DISK_FOR_FORCE_LOGS";
+/// For the extents that a bucket can't discard, and for workers that don't peak together.
+constexpr double kMarginWithLogs = 0.05;
+constexpr double kMostWorkersShareWithLogs = 0.15;
 /// Ids and positions, which a step keeps to its end, take about this share of a tree's points.
 constexpr double kShareOfSources = 2.0 / 3;
 
 /// The sum over all workers is half of the array's disk space.
 std::uint64_t half_of_disk_bytes(const RawArray& array) {
   return array.owned_disk_bytes() / (array.is_derived() ? 2 : 1);
+}
+
+double workers_share(const Layout& layout) {
+  return kWorkerBytes * layout.workers / ((layout.points + 1) * sizeof(Point));
+}
+
+/// 0 if they are off.
+double disk_for_logs() {
+  const char* const setting = std::getenv(kDiskForLogs);
+  double times = 0;
+  if (setting == nullptr || (absl::SimpleAtod(setting, &times) && times >= 0)) return times;
+  throw UsageError(std::string(kDiskForLogs) + " must be a number, such as 4.5");
 }
 
 /// If the points take far less disk than kWorkerBytes for each worker, keeping to a budget is not
@@ -54,8 +77,7 @@ bool are_negligible(const Layout& layout) {
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     : least_phases_(rewrite.is_guess ? 2 : 1),
-      budget_(std::max(kLeastBudget, kBudget - kWorkerBytes * layout.workers /
-                                                   ((layout.points + 1) * sizeof(Point)))),
+      budget_(std::max(kLeastBudget, kBudget - workers_share(layout))),
       shards_(layout.shards),
       workers_(layout.workers),
       is_negligible_(are_negligible(layout)) {
@@ -75,9 +97,12 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     phase.max("grown", rewrite.grown_bytes);
     phase.max("frees at saves", rewrite.is_guess ? 0 : 1);
     phase.max("derives", rewrite.wants_to_derive && job.machines() > 1 ? 1 : 0);
+    if (rewrite.wants_to_log) phase.min("disk for logs", disk_for_logs());
   });
   frees_at_saves_ = results.integer("frees at saves") != 0;
   wants_to_derive_ = results.integer("derives") != 0;
+  budget_with_logs_ = results.real("disk for logs") / 2 - kMarginWithLogs -
+                      std::min(workers_share(layout), kMostWorkersShareWithLogs);
   has_derived_input_ = std::ranges::any_of(rewrite.kept, &RawArray::is_derived);
   const auto share = [&](const char* name) {
     return results.integer(name) / static_cast<double>((layout.points + 1) * sizeof(Point));
@@ -85,8 +110,9 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
   input_ = share("consumed");
   kept_ = share("kept") + share("beside");
   const double grown = std::max(input_, results.integer("grown") / double{sizeof(Point)});
+  added_ = rewrite.added_bytes / sizeof(Point);
   output_ = std::clamp((grown + share("kept") + share("uncopied")) * kGrowth, kSmallestPhase, 1.0) +
-            rewrite.added_bytes / sizeof(Point);
+            added_;
 }
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
@@ -100,6 +126,23 @@ bool DiskBudget::may_derive_output(std::optional<double> step_bytes) const {
   if (!step_bytes) return true;
   const double next_tree = output_ + *step_bytes / sizeof(Point);
   return input_ + input_ * kShareOfSources / 2 + next_tree <= kBudgetToDerive;
+}
+
+std::optional<DiskBudget> DiskBudget::with_log(double log_bytes) const {
+  const double log = log_bytes / sizeof(Point);
+  DiskBudget logged = *this;
+  logged.output_ = (output_ - added_) / 2 + added_ + log;
+  if (has_derived_input_) return logged.beside_logs();  // It has gone by the next log's time.
+  logged.kept_ += std::exchange(logged.input_, 0);
+  return logged.beside_logs(log_bytes);
+}
+
+std::optional<DiskBudget> DiskBudget::beside_logs(double spare_bytes) const {
+  const double peak = kept_ + output_ + kSmallestLastPhase * input_ + spare_bytes / sizeof(Point);
+  if (peak > budget_with_logs_) return std::nullopt;
+  DiskBudget wider = *this;
+  wider.budget_ = budget_with_logs_;
+  return wider;
 }
 
 /// The peak is at the end, when only the last phase's part of the input is left. Refusing costs a

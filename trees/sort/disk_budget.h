@@ -35,6 +35,8 @@ class DiskBudget {
     bool is_guess = false;
     /// Whether `may_derive_output` will be asked.
     bool wants_to_derive = false;
+    /// Whether `with_log` or `beside_logs` will be asked.
+    bool wants_to_log = false;
   };
 
   /// Collective: a small phase, unless the points are very few.
@@ -47,6 +49,13 @@ class DiskBudget {
   /// Whether the input may stay beside one copy of the output. If a step is to follow, this allows
   /// for its output too, which gains `step_bytes` for each point.
   bool may_derive_output(std::optional<double> step_bytes) const;
+  /// The budget of the same step if its output gets one copy, beside a log of `log_bytes` for each
+  /// point. Its input then stays, unless that is derived. Nothing if the disks have no room for
+  /// this step and the log of the next.
+  std::optional<DiskBudget> with_log(double log_bytes) const;
+  /// The budget of the same step within what the user allows for logs. Nothing if that would leave
+  /// less than `spare_bytes` for each point.
+  std::optional<DiskBudget> beside_logs(double spare_bytes = 0) const;
   /// Whether a moderate number of phases keeps the pass within the budget.
   bool is_possible() const;
   /// For a pass that discards its input as it goes: the fewest phases that keep it within the
@@ -65,6 +74,7 @@ class DiskBudget {
 
   double least_phases_;
   double budget_;
+  double budget_with_logs_ = 0;
   std::uint64_t shards_;
   std::uint64_t workers_;
   bool is_negligible_;
@@ -75,6 +85,7 @@ class DiskBudget {
   double input_ = 0;
   double kept_ = 0;
   double output_ = 0;
+  double added_ = 0;  // A part of the output.
 };
 
 }  // namespace epocharray::trees

@@ -41,8 +41,7 @@ bool may_be_found_cached(const Tree& tree, std::uint64_t bucket) {
          std::min(place, count - 1 - place) < kCachedBucketsPerThread * layout.threads();
 }
 
-Tree with_new_arrays(Job& job, Tree tree, const std::string& previous) {
-  const std::string name = tree.name + (previous == tree.name + ".tree0" ? ".tree1" : ".tree0");
+Tree with_new_arrays(Job& job, Tree tree, const std::string& name) {
   tree.points = PointColumns(job, name, tree.layout.points);
   tree.nodes = NodeArray(job, name + ".nodes", tree.buckets, tree.shape);
   return tree;
@@ -83,10 +82,10 @@ PassResults MigrationPass::run(Pass pass) {
 
 void MigrationPass::give_up() { std::exchange(migration_, nullptr)->drop(); }
 
-TreeWriter::TreeWriter(Job& job, Tree tree, const std::string& previous,
-                       std::optional<double> next_dt, HomeOf home_of)
+TreeWriter::TreeWriter(Job& job, Tree tree, const std::string& name, std::optional<double> next_dt,
+                       HomeOf home_of)
     : job_(job),
-      tree_(with_new_arrays(job, std::move(tree), previous)),
+      tree_(with_new_arrays(job, std::move(tree), name)),
       home_of_(std::move(home_of)),
       migration_(job, tree_, next_dt) {}
 

@@ -42,11 +42,10 @@ class TreeWriter {
   /// The rank that should hold a bucket, or -1 if any may. Called in phases, from many threads.
   using HomeOf = std::function<int(std::uint64_t bucket)>;
 
-  /// Collective. Makes the arrays for a tree that has none yet. Their names differ from those of
-  /// the tree whose points are called `previous`, so that both can exist at once. `next_dt` is as
-  /// for `build_tree`. Each bucket goes to the machine of its home, whoever writes it, unless
-  /// that machine is slow or the writer's lacks buckets.
-  TreeWriter(Job& job, Tree tree, const std::string& previous, std::optional<double> next_dt,
+  /// Collective. Makes the arrays for a tree that has none yet, whose names begin with `name`.
+  /// `next_dt` is as for `build_tree`. Each bucket goes to the machine of its home, whoever writes
+  /// it, unless that machine is slow or the writer's lacks buckets.
+  TreeWriter(Job& job, Tree tree, const std::string& name, std::optional<double> next_dt,
              HomeOf home_of);
   TreeWriter(const TreeWriter&) = delete;
 

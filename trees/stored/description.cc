@@ -5,6 +5,8 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 
+#include "trees/stored/derived_points.h"
+
 namespace epocharray::dataflow {
 
 /// The keys are part of the format on disk, so some of them keep an older name.
@@ -66,6 +68,10 @@ std::vector<Plane> decode_planes(const json& list) {
 }  // namespace
 
 std::string description_of(const Tree& tree) {
+  if (!history_of(tree).steps.empty()) {
+    throw UsageError(fmt::format(
+        "the tree '{}' has only one copy: take a step without a `next_dt` first", tree.name));
+  }
   const Buckets& buckets = tree.buckets;
   json all{{"name", tree.name},
            {"layout", tree.layout},

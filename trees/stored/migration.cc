@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "dataflow/passes/arrays.h"
+#include "trees/stored/derived_points.h"
 
 namespace epocharray::trees {
 namespace {
@@ -17,6 +18,17 @@ constexpr std::uint64_t kRunsPerBucket = 4;
 constexpr char kCount[] = "migration.count";
 constexpr char kOverflows[] = "migration.overflows";
 
+std::string free_name_for_sizes(const Buckets& buckets, const History& history) {
+  for (int number = 0;; ++number) {
+    std::string name = buckets.partition_planes().name() + ".offsets" + std::to_string(number);
+    const auto has_it = [&](const LoggedStep& step) {
+      return step.from.buckets.offsets().name() == name;
+    };
+    if (name != buckets.offsets().name() && std::ranges::none_of(history.steps, has_it))
+      return name;
+  }
+}
+
 }  // namespace
 
 Migration::Migration(Job& job, const Tree& tree, double dt)
@@ -31,6 +43,12 @@ Migration::Migration(Job& job, const Tree& tree, double dt)
              .is_local = true}),
       departures_(fresh_array<std::uint64_t>(job, tree.points.name() + ".departures",
                                              tree.buckets.count())) {}
+
+Migration Migration::with_dt(double dt) const {
+  Migration copy = *this;
+  copy.dt_ = dt;
+  return copy;
+}
 
 std::uint32_t Migration::destination(const Buckets::Cell& cell, Point point) const {
   drift(point, dt_, space_);
@@ -63,13 +81,16 @@ void Migration::finish(Job& job, const Tree& tree, const PassResults& results) {
 }
 
 std::optional<Buckets> Migration::next_buckets(Job& job, const Tree& tree) const {
-  Buckets next = tree.buckets.with_sizes(job, [&](Range buckets, std::span<std::uint64_t> sizes) {
+  const auto measure = [&](Range buckets, std::span<std::uint64_t> sizes) {
     runs_.measure(buckets, sizes);
     for (std::uint64_t bucket = buckets.begin; std::uint64_t & size : sizes) {
       size += tree.buckets.points_of(bucket).size() - departures_.get(bucket);
       ++bucket;
     }
-  });
+  };
+  const Buckets& old = tree.buckets;
+  Buckets next(old.top_planes(), old.partition_planes(),
+               Offsets(job, free_name_for_sizes(old, history_of(tree)), old.count(), measure));
   EA_CHECK(next.total_points() == points_);
   const std::uint64_t most = next.most_points();
   if (most <= tree.layout.max_bucket_points && most <= kMaxBucketGrowth * points_ / next.count()) {

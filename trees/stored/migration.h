@@ -36,7 +36,11 @@ class Migration {
   Migration(Job& job, const Tree& tree, double dt);
 
   double dt() const { return dt_; }
+  /// The same, with the `dt` that a log has saved.
+  Migration with_dt(double dt) const;
   const RawArray& records() const { return runs_.records(); }
+  /// All that `arrivals` and `read` use.
+  std::vector<RawArray> arrays() const { return runs_.arrays(); }
   /// The bucket that a point is heading for. `cell` is that of the bucket that holds it.
   std::uint32_t destination(const Buckets::Cell& cell, Point point) const;
 

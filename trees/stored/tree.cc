@@ -31,7 +31,8 @@ void Tree::drop_migration() {
 void Tree::drop_all_but_planes() const {
   if (derived && !points.has_states(derived->states)) derived->states.drop();
   points.drop();
-  if (derived) derived->runs.drop();
+  if (derived && derived->runs) derived->runs->drop();
+  if (derived) derived->history.drop();
   nodes.array().drop();
   buckets.drop_offsets();
   if (neighbourhoods) neighbourhoods->drop();

@@ -103,6 +103,9 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |
 | [scaling-0.2.md](scaling-0.2.md) | Where the main job's time goes on separate machines now |
 | [where-the-time-goes.md](where-the-time-goes.md) | When the machines finish each phase, and why the last ones are last |
+| [queues-and-moves.md](queues-and-moves.md) | How one slow connection or replica delays only the bytes that must pass through it |
+| [weights.md](weights.md) | How slow machines get less without a verdict, and without herds |
+| [force-logs.md](force-logs.md) | Whether a step should save a log of its forces in place of a second copy |
 | [small-workers.md](small-workers.md) | The solver's bound on memory, what small buckets cost, and the end of a pass |
 
 | For users | The question |
@@ -142,7 +145,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [promises-at-ac2ff59.md](promises-at-ac2ff59.md), [contradictions.md](contradictions.md) | Where the documents promised less than was asked, or disagreed |
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
 | [checks-0.4-stores.md](checks-0.4-stores.md), [checks-0.4-runs.md](checks-0.4-runs.md), [checks-0.4-inputs.md](checks-0.4-inputs.md) | Independent checks of the fixes after 0.3.0, and of the fault tests that changed with them |
-| [unmerged/](unmerged/README.md) | Work that is not in the product: queues and moves, weights, logs of forces, and two costly fixes |
+| [unmerged/](unmerged/README.md) | Work that is not in the product: two costly fixes |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |
 | [layout.md](layout.md) | Layers that a listing shows, a library for each use, and a log with levels |

@@ -14,8 +14,8 @@ CallTimes::Timer::~Timer() {
   Calls& calls = times_.calls_[index_];
   --calls.open;
   calls.beginnings -= began_;
-  ++calls.ended;
-  calls.taken += times_.clock() - began_;
+  ++(is_answered_ ? calls.ended : calls.cancelled);
+  (is_answered_ ? calls.taken : calls.given_up) += times_.clock() - began_;
 }
 
 std::vector<CallTimes::Reading> CallTimes::take(Duration long_open) {
@@ -25,11 +25,13 @@ std::vector<CallTimes::Reading> CallTimes::take(Duration long_open) {
     Calls& calls = calls_[index];
     int count = std::exchange(calls.ended, 0);
     Duration total = std::exchange(calls.taken, {});
-    const Duration ages = calls.open * now - calls.beginnings;
-    if (ages > calls.open * (count > 0 ? total / count : long_open)) {
-      count += calls.open;
+    const auto add_if_longer = [&](int unanswered, Duration ages) {
+      if (ages <= unanswered * (count > 0 ? total / count : long_open)) return;
+      count += unanswered;
       total += ages;
-    }
+    };
+    add_if_longer(calls.open, calls.open * now - calls.beginnings);
+    add_if_longer(std::exchange(calls.cancelled, 0), std::exchange(calls.given_up, {}));
     if (count > 0)
       readings.push_back({index / kKinds, static_cast<Kind>(index % kKinds), count, total / count});
   }

@@ -196,6 +196,7 @@ Task<Network::Outcome> Peers::call_remote(WorkerId peer, wire::Request& request,
 
   Network::Outcome outcome = co_await resender_.call(peer, traffic_class, request,
                                                      std::move(payload), std::move(reply_space));
+  if (timer) timer->note_answer();
   health.silent_ticks = 0;
   if (!is_heartbeat(request)) health.stalled_ticks[traffic_class_index] = 0;
   co_return outcome;

@@ -149,7 +149,6 @@ bool Placer::may_take_over() const {
   return !has_rationed_ && has_room_for(std::max(layout_.owned(self_), chosen_.owned(self_)));
 }
 
-/// The taker is drawn at random, since many writers may be fleeing from the same replica.
 Placement Placer::replace(Placement placement, WorkerId abandoned,
                           const std::function<bool(WorkerId)>& is_barred) {
   const WorkerId owner = placement.other_than(abandoned);
@@ -159,7 +158,7 @@ Placement Placer::replace(Placement placement, WorkerId abandoned,
            is_spared(worker) || crowding(worker);
   });
   if (takers.empty()) return {};
-  const Placement moved{owner, takers[loop_.random() % takers.size()]};
+  const Placement moved{owner, draw_backup(std::move(takers), owner)};
   chosen_.move(placement, moved);
   return moved;
 }
@@ -288,6 +287,11 @@ WorkerId Placer::backup_for(WorkerId owner) {
   if (owner != self_) {
     for (WorkerId& partner : partners) partner = counterpart_beside(partner);
   }
+  return draw_backup(std::move(partners), owner);
+}
+
+/// The turns begin at a random partner, since many writers choose among the same ones.
+WorkerId Placer::draw_backup(std::vector<WorkerId> partners, WorkerId owner) {
   std::rotate(partners.begin(), partners.begin() + loop_.random() % partners.size(),
               partners.end());
   for (;;) {

@@ -88,6 +88,7 @@ class Placer {
   /// own.
   WorkerId counterpart_beside(WorkerId partner) const;
   WorkerId backup_for(WorkerId owner);
+  WorkerId draw_backup(std::vector<WorkerId> partners, WorkerId owner);
   WorkerId backup_of_stripe(ExtentId extent, WorkerId owner);
 
   Loop& loop_;

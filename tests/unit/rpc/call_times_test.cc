@@ -42,8 +42,21 @@ TEST_F(CallTimesTest, CallsThatHaveJustBegunDoNotLowerTheMean) {
   now_ += 800ms;
   const auto second = call();
   now_ += 100ms;
+  first->note_answer();
   first.reset();
   EXPECT_EQ(mean(), 900ms);
+}
+
+// As when an extent moves away, with old and new writes in flight.
+TEST_F(CallTimesTest, ACancelledCallCountsAgainstAMachineButNeverForIt) {
+  auto old = call();
+  now_ += 2s;
+  old.reset();
+  EXPECT_EQ(mean(), 2s);
+  auto young = call();
+  now_ += 10ms;
+  young.reset();
+  EXPECT_EQ(mean(), 0s);
 }
 
 }  // namespace

@@ -187,6 +187,24 @@ TEST_P(Herd, SlowMachinesRebuildByTheirWeights) {
   EXPECT_NEAR(odd_share_of_repairs(), 0.1, 0.05);
 }
 
+TEST_P(Herd, WritersThatFleeFromAReplicaSpreadByWeight) {
+  fill(0);
+  weigh_odd({.weight = 0.5});
+  const Layout layout(map_, roster_, 2);
+  Tally taken;
+  for (int rank = 0; rank < GetParam(); ++rank) {
+    Placer placer(loop_, layout, at(rank), limits_);
+    for (int extent = 0; extent < 48; ++extent) {
+      const Placement moved = placer.replace({at(0), at(rank + (rank == 0 ? 1 : 0))}, at(0),
+                                             [](WorkerId) { return false; });
+      ASSERT_TRUE(layout.is_safe(moved) && !moved.includes(at(0)));
+      taken.move({}, {moved.backup});
+    }
+  }
+  most_over_even_ = 1.6;
+  EXPECT_NEAR(odd_share([&](WorkerId worker) { return taken.held(worker); }), 0.5, 0.1);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Herd, testing::Values(400, 4000));
 
 }  // namespace

@@ -45,8 +45,11 @@ struct alignas(64) Group {
   float mass[kLanes];
   int first_place;   ///< The index of its first point in the leaf.
   float resolution;  ///< Rounding has spoiled distances shorter than this.
-  float lightest;    ///< The least mass that is not 0, or infinity.
-  bool unit_masses;  ///< Every lane has a mass of exactly 1, as in any set of equal masses.
+  /// Within the resolution a point may be much closer than it seems. Even the lightest then makes
+  /// the group's sum of mass x (resolution / distance)^3 exceed 1 over this.
+  float per_least_mass;
+  float root_of_heaviest;  ///< The square root of the largest mass.
+  bool unit_masses;        ///< Every lane has a mass of exactly 1, as in any set of equal masses.
   /// Only if there are several kinds: the place of each point in its leaf.
   std::uint8_t places[kLanes];
 };

@@ -100,6 +100,14 @@ inline constexpr float kOpeningRatio = 0.7f;
 inline constexpr float kRoundingShare = 0.2f;
 /// One source alone is summed in float64 if it may use this part of that share.
 inline constexpr float kOneSourceShare = 0.3f;
+/// A pair takes the processor's estimate of a square root as it is, if that errs by at most this
+/// share of the accuracy, and the pair pulls by at most kMostRoughPull of the acceleration. So a
+/// binary or a planet keeps all its digits. Below kLeastRoughPull, too many would be done twice.
+inline constexpr float kRoughRootShare = 0.125f;
+inline constexpr float kMostRoughPull = 0.5f;
+inline constexpr float kLeastRoughPull = 0.15f;
+/// A smaller set is summed mostly by pairs, whose error would show, and gains nothing from speed.
+inline constexpr std::uint64_t kLeastPointsForRoughRoots = 4096;
 /// A point is redone if its acceleration was overestimated by this factor.
 inline constexpr float kWeakRatio = 5.0f;
 /// It is also redone if it is below this in the solver's units, where float32 loses light sources.

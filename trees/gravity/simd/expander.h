@@ -92,7 +92,7 @@ class Expander {
       Cell& cell = cells_[first + lane];
       unroll<0, 3>([&](auto i) EA_INLINE { cell.centre[i] = leaf_.centre[i] + centre[i][lane]; });
       cell.divisible = (cell.group == nullptr) & (cell.radius > 0);
-      if (cell.group != nullptr) make_group(parts[lane].begin, centre, lane);
+      if (cell.group != nullptr) make_group(parts[lane].begin, mass[lane], centre, lane);
     }
   }
 
@@ -175,7 +175,7 @@ class Expander {
   }
 
   /// `lane` is that of the group's centre.
-  EA_INLINE void make_group(int place, const Lanes (&centre)[3], int lane) {
+  EA_INLINE void make_group(int place, float total_mass, const Lanes (&centre)[3], int lane) {
     Group& group = groups_[place / kLanes];
     unroll<0, 3>([&](auto axis) EA_INLINE {
       const Lanes away = Lanes::load(&columns_[kX + axis][place]) - centre[axis][lane];
@@ -185,7 +185,10 @@ class Expander {
     __builtin_memcpy(group.mass, &mass, sizeof mass);
     group.first_place = place;
     group.resolution = resolution_;
-    group.lightest = fold(select(at_most(mass, 0.0f), INFINITY, mass), kSmaller);
+    // A point that rounding has put in another's place adds at least 2^33 times its mass.
+    const float lightest = fold(select(at_most(mass, 0.0f), INFINITY, mass), kSmaller);
+    group.per_least_mass = reciprocal(kSmaller(total_mass, 0x1p24f * lightest));
+    group.root_of_heaviest = std::sqrt(fold(mass, kLarger));
     group.unit_masses = (at_most(mass, 1.0f) & at_most(1.0f, mass)) == kAllLanes;
   }
 

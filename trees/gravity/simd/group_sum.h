@@ -8,8 +8,9 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-/// The pulls of one source's points on a register of targets.
-template <class Law>
+/// The pulls of one source's points on a register of targets. Unless `kRefined`, they are only as
+/// good as the processor's estimate of a square root.
+template <class Law, bool kRefined>
 class Pairs {
  public:
   EA_INLINE Pairs(const Law& law, const Cell& source)
@@ -57,7 +58,7 @@ class Pairs {
       pull = potential * power<2>(distance.inverse) * factors.of[1];
       potential *= factors.of[0];
     } else {
-      const Register inverse = inverse_root<true>(squared);
+      const Register inverse = inverse_root<kRefined>(squared);
       potential = mass * inverse;
       pull = potential * (inverse * inverse);
     }
@@ -77,7 +78,11 @@ class GroupSum {
   /// groups.
   GroupSum(const Target& target, const Cell& leaf, std::span<const std::uint64_t> indices,
            const Softening& softening)
-      : cell_(*target.cell), leaf_(leaf), is_scattered_(!indices.empty()), softening_(softening) {
+      : cell_(*target.cell),
+        leaf_(leaf),
+        is_scattered_(!indices.empty()),
+        softening_(softening),
+        per_strength_(reciprocal(target.strength)) {
     if (is_scattered_) {
       std::fill(std::ranges::copy(indices, indices_).out, std::end(indices_), UINT64_MAX);
       all_indices_ = {std::ranges::min(indices), std::ranges::max(indices) + 1};
@@ -115,9 +120,11 @@ class GroupSum {
   /// source that is not a group has a radius of 0, and counts as one point.
   ///
   /// A close source that float32 would blur by more than `allowed`, such as one with copies of the
-  /// targets, goes to walk(lanes, sources). That returns a Probe for each of those lanes.
-  void add(Sources far, Sources close, float allowed, const auto& walk) {
-    most_blur_ = allowed * (kResolution / 0x1p-24f);
+  /// targets, goes to walk(lanes, sources). That returns a Probe for each of those lanes. One whose
+  /// points all pull less than `rough_pull` needs no refined square roots.
+  void add(Sources far, Sources close, float allowed, float rough_pull, const auto& walk) {
+    per_most_blur_ = 1 / (allowed * (kResolution / 0x1p-24f) + 1e-37f);
+    per_rough_tide_ = 1 / (rough_pull * std::sqrt(rough_pull));
     with_law(softening_, [&](const auto& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
@@ -146,7 +153,16 @@ class GroupSum {
 
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
-  static constexpr std::size_t kMostGroups = 8;
+  static constexpr std::size_t kMostGroups = 16;
+
+  struct PairSums {
+    EA_INLINE void add(const auto& pairs, float resolution) {
+      unroll<0, 4>([&](auto i) EA_INLINE { field[i] += pairs.sum[i]; });
+      blur += pairs.tide * resolution;
+    }
+
+    Register field[4], blur;
+  };
 
   /// Not inlined, or GCC would spread all coefficients over registers first, and then spill those.
   [[gnu::noinline]] void set_far(int part, const float* coefficients, const Register (&offset)[3]) {
@@ -250,7 +266,7 @@ class GroupSum {
   template <class Law>
   [[gnu::noinline]] void add_points(const Law& law, Sources sources) {
     const int parts = slices_for(cell_.leaf_points);
-    Register sums[kRegisters][4] = {};
+    PairSums sums[kRegisters] = {};
     for (std::size_t next = 0; next < sources.size();) {
       const Interaction& interaction = sources[next++];
       prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
@@ -258,32 +274,63 @@ class GroupSum {
       const Group* group = source.group;
       std::int32_t places[kLanes];
       const bool is_shared = group && interaction.image == 0 && may_hold_targets(source, places);
-      const Register resolution = splat(cell_.group->resolution + (group ? group->resolution : 0));
-      // Within the resolution a point may be much closer than it seems, and `tide` far too low.
-      // Such a point adds at least 2^33 times its mass here, however light it is.
-      const float most = group ? kSmaller(source.mass, 0x1p24f * group->lightest) : source.mass;
+      if (is_shared || group == nullptr || per_rough_tide_ == INFINITY) [[unlikely]] {
+        for (int part = 0; part < parts; ++part)
+          add_refined(law, interaction, is_shared ? places : nullptr, part, sums[part]);
+        continue;
+      }
+      const float resolution = cell_.group->resolution + group->resolution;
+      // A point's pull is at most the cube root of its mass times the square of its tide. The other
+      // two bounds are those of `add_refined`.
+      const float per_most_tide = kLarger(
+          group->root_of_heaviest * per_rough_tide_,
+          resolution * kLarger(per_most_blur_, power<2>(resolution) * group->per_least_mass));
       for (int part = 0; part < parts; ++part) {
-        Pairs<Law> pairs(law, source);
+        Pairs<Law, false> pairs(law, source);
         view_.slice(part).separate(interaction, pairs.at);
-        Mask met = 0;
-        if (is_shared) {
-          met = add_shared(pairs, source, part, places);
+        pairs.add_all(source);
+        if (at_most(pairs.tide * per_most_tide, splat(1)) == first_lanes(kWidth)) [[likely]] {
+          sums[part].add(pairs, resolution);
         } else {
-          pairs.add_all(source);
-        }
-        const Register blurring = pairs.tide * resolution;
-        if ((at_most(blurring, splat(most_blur_)) &
-             at_most(blurring * power<2>(resolution), splat(most))) == first_lanes(kWidth))
-            [[likely]] {
-          met_itself_ |= met;  // Only here: the walk for a blurred source may use its multipole.
-          blur_.part[part] += blurring;
-          unroll<0, 4>([&](auto i) EA_INLINE { sums[part][i] += pairs.sum[i]; });
-        } else {
-          blurred_[part].push_back({&source, interaction.image});
+          add_refined(law, interaction, nullptr, part, sums[part]);
         }
       }
     }
-    for (int part = 0; part < parts; ++part) add_to_near(part, sums[part]);
+    for (int part = 0; part < parts; ++part) {
+      add_to_near(part, sums[part].field);
+      blur_.part[part] += sums[part].blur;
+    }
+  }
+
+  /// `places` are null unless the source may hold some of the targets.
+  template <class Law>
+  [[gnu::noinline]] void add_refined(const Law& law, const Interaction& interaction,
+                                     const std::int32_t* places, int part, PairSums& sums) {
+    const Cell& source = *interaction.source;
+    const Group* group = source.group;
+    Pairs<Law, true> pairs(law, source);
+    view_.slice(part).separate(interaction, pairs.at);
+    Mask met = 0;
+    if (places != nullptr) {
+      met = add_shared(pairs, source, part, places);
+    } else {
+      pairs.add_all(source);
+    }
+    const float resolution = cell_.group->resolution + (group ? group->resolution : 0);
+    const float per_least_mass = group ? group->per_least_mass : reciprocal(source.mass);
+    const Register blurring = pairs.tide * resolution;
+    // A pull that is far above the estimate is most of the acceleration, and may be rounded
+    // accordingly. If another pull cancels it, `unresolved` tells.
+    const Register pull[] = {pairs.sum[1], pairs.sum[2], pairs.sum[3]};
+    const Register over_estimate = kLarger(0.5f * sum_of_sizes(pull) * per_strength_, splat(1));
+    if ((at_most(blurring * per_most_blur_, over_estimate) &
+         at_most(blurring * power<2>(resolution) * per_least_mass, splat(1))) ==
+        first_lanes(kWidth)) [[likely]] {
+      met_itself_ |= met;  // Only here: the walk for a blurred source may use its multipole.
+      sums.add(pairs, resolution);
+    } else {
+      blurred_[part].push_back({&source, interaction.image});
+    }
   }
 
   /// Leaves out the pairs of a target with itself. `places` are as `may_hold_targets` sets them.
@@ -311,8 +358,10 @@ class GroupSum {
   Lanes lost_[4] = {0.0f, 0.0f, 0.0f, 0.0f};
   /// How much the pulls of the close points would change if each were moved by the resolution.
   Lanes blur_ = 0.0f;
-  float most_blur_ = 0;                         // Of one source.
+  float per_most_blur_ = 0;                     // Of one source.
   std::vector<CellImage> blurred_[kRegisters];  // Those that have more, for each part.
+  float per_rough_tide_ = 0;
+  const float per_strength_;
   Mask met_itself_ = 0;
 };
 

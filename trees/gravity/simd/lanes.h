@@ -135,6 +135,9 @@ EA_INLINE inline Register square_root(Register x) {
 #endif
 }
 
+/// About the largest relative error of an `inverse_root` that is not refined.
+constexpr float kRootError = EA_VECTOR_BITS == 256 ? 0x1p-12f : 0x1p-14f;
+
 /// 1 / sqrt(x), to 12 bits or more; or to all of them if `kRefined`.
 template <bool kRefined = false>
 EA_INLINE inline Register inverse_root(Register x) {

@@ -175,7 +175,7 @@ class LeafSolver {
     const Sources far = point_opening_test_.far().of(group_lane, far_);
     const Sources close = point_opening_test_.close().of(group_lane, close_);
     sum.add(far, close, rounding_allowed(tuning::kOneSourceShare * target.strength),
-            [&](Mask lanes, std::span<const CellImage> sources) {
+            rough_pull(target), [&](Mask lanes, std::span<const CellImage> sources) {
               return walk(target, lanes, sources);
             });
     if (evaluation_->far_images) add_far_images_to(sum, target);
@@ -230,6 +230,15 @@ class LeafSolver {
   EA_INLINE T rounding_allowed(const T& strength) const {
     return strength * (evaluation_->accuracy * tuning::kRoundingShare) +
            tuning::kMeanTide * evaluation_->mean_density * leaf_->radius * 0x1p-23f;
+  }
+
+  /// The strongest pull of one point that may go without a refined square root.
+  float rough_pull(const Target& group) const {
+    if (evaluation_->roots[0].node->points.size() < tuning::kLeastPointsForRoughRoots) return 0;
+    const float share =
+        tuning::kRoughRootShare / kRootError * evaluation_->accuracy * group.discount;
+    if (share < tuning::kLeastRoughPull) return 0;
+    return std::min(share, tuning::kMostRoughPull) * group.strength;
   }
 
   /// The field of `sources` in float64, for each of some `lanes` of a group.

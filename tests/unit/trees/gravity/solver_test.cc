@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <cstring>
+#include <map>
 #include <numbers>
 #include <set>
 
@@ -176,6 +177,26 @@ TEST(Solver, ALonePointsSelfPotentialDoesNotSpoilItsResult) {
 TEST(Solver, AStarsPotentialIsThatOfItsPlanet) {
   const Point points[] = {{.id = 0, .mass = 1}, {.id = 1, .position = {1, 0, 0}, .mass = 1e-9}};
   expect_accurate(points, {.accuracy = 1e-5});
+}
+
+/// Weak pairs take an estimate of their square root, which would cost an orbit three digits.
+TEST(Solver, ThePairsThatMakeUpAnAccelerationKeepTheirDigits) {
+  std::vector<Point> points = generated(Distribution::uniform, 20'000);
+  for (Point& point : points) point.mass = 0;
+  points[0] = {.position = {0.5, 0.5, 0.5}, .mass = 1};
+  MemoryTree tree(points, tree_shape());
+  for (const InstructionSet instructions : instruction_sets()) {
+    Solver solver(tree, {}, instructions);
+    const std::vector<Force> forces = solve_all(solver, tree.points(), false);
+    std::map<double, double> errors;  // By the distance from the star.
+    for (std::size_t i = 0; i < forces.size(); ++i) {
+      const double squared = squared_distance(tree.points()[i].position, points[0].position);
+      const auto [x, y, z] = forces[i].acceleration;
+      if (squared > 0) errors[squared] = std::abs(std::hypot(x, y, z) * squared - 1);
+    }
+    auto planet = errors.begin();
+    for (int i = 0; i < 16; ++i) EXPECT_LT(planet++->second, 1e-5) << "planet " << i;
+  }
 }
 
 TEST(Solver, MillionsOfIdenticalPoints) {

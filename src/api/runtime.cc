@@ -134,7 +134,8 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
                                     .port = given.port,
                                     .secret = given.secret,
                                     .tls = given.tls,
-                                    .workers = given.expected_workers});
+                                    .workers = given.expected_workers,
+                                    .tls_connections = TlsBudget(given).connections});
       ledger_ = open_ledger(loop_, given);
       worker_ = std::make_unique<Worker>(context_,
                                          Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_,

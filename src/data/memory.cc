@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "epocharray/errors.hpp"
+#include "io/tls_budget.h"
 
 namespace epocharray {
 namespace {
@@ -60,7 +61,7 @@ size_t budget_blocks(const Settings& settings, uint32_t block_bytes) {
   const uint64_t others =
       tables - std::min(tables, kFreeBookkeepingBytes) + threads_share(settings) +
       2 * (store_table_bytes(settings) - kFreeBookkeepingBytes) + claims_share(settings) +
-      directory_share(settings, block_bytes) +
+      directory_share(settings, block_bytes) + TlsBudget(settings).cache_bytes() +
       (settings.cache_bytes < kLargeCacheBytes ? 0
                                                : kDiskTransferBytes * bounce_areas_for(settings));
   return (settings.cache_bytes - others) / block_bytes;

@@ -19,8 +19,6 @@ namespace {
 /// every peer.
 constexpr size_t kLoopbackConnections = 192;
 constexpr size_t kConnectionsBetweenHosts = 2048;
-/// OpenSSL keeps 14 KB for each end.
-constexpr size_t kTlsConnections = 512;
 /// Connections in the two stages of a handshake: see Acceptor::Limits.
 constexpr size_t kMaxUnauthenticated = 1024;
 constexpr size_t kMaxChallenged = 4096;
@@ -49,7 +47,7 @@ struct Budget {
 /// What the job's own peers need is set aside first. Of the rest, half is for outgoing connections,
 /// and half for incoming ones that have yet to prove themselves.
 Budget share_descriptors(const TcpOptions& options, bool loopback) {
-  size_t outgoing = options.tls ? kTlsConnections : kConnectionsBetweenHosts;
+  size_t outgoing = options.tls ? options.tls_connections : kConnectionsBetweenHosts;
   if (loopback) outgoing = kLoopbackConnections;
   if (options.max_connections != 0) outgoing = options.max_connections;
   const size_t reserved = kDescriptorsPerPeer * options.workers + kOtherDescriptors;

@@ -13,6 +13,7 @@
 #pragma once
 
 #include "io/network.h"
+#include "io/tls_budget.h"
 #include "platform/loop/real_loop.h"
 
 namespace epocharray {
@@ -30,6 +31,8 @@ struct TcpOptions {
   uint32_t workers = 1;
   /// Idle outgoing connections are closed above this number. 0 picks one.
   size_t max_connections = 0;
+  /// What it picks with TLS, between hosts.
+  size_t tls_connections = TlsBudget::kUnpaidConnections;
   /// How long a new connection may stay without sending its greeting.
   Duration max_silence = std::chrono::seconds(10);
   /// How long a reply may wait for others on its connection. Empty picks that by the round trip.

@@ -78,11 +78,12 @@ Tag gmac(const Digest& key, uint64_t position, Part part,
 
 Tag FrameSigner::head_tag(uint64_t position, std::span<const std::byte> header,
                           std::span<const std::byte> head) const {
+  if (!is_needed) return {};
   return gmac(key, position, Part::head, {header, head});
 }
 
 Tag FrameSigner::payload_tag(uint64_t position, std::span<const std::byte> payload) const {
-  if (!signs_payloads || payload.empty()) return {};
+  if (!is_needed || payload.empty()) return {};
   return gmac(key, position, Part::payload, {payload});
 }
 

@@ -20,8 +20,8 @@ struct FrameSigner {
   Tag payload_tag(uint64_t position, std::span<const std::byte> payload) const;
 
   Digest key{};
-  /// False under TLS, which authenticates every byte anyway. All payloads then have a tag of zeros.
-  bool signs_payloads = true;
+  /// False under TLS, which authenticates every byte anyway. All tags are then zeros.
+  bool is_needed = true;
 };
 
 /// Takes the same time wherever they differ.

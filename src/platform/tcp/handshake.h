@@ -11,7 +11,7 @@
 namespace epocharray::tcp {
 
 /// Increment it with every change to the frames, or to the messages in them.
-constexpr uint16_t kProtocolVersion = 10;
+constexpr uint16_t kProtocolVersion = 11;
 
 struct Credentials {
   std::string secret;

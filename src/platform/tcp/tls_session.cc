@@ -6,13 +6,17 @@
 #include <algorithm>
 #include <cstring>
 #include <system_error>
+#include <vector>
 
 namespace epocharray::tcp {
 namespace {
 
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-/// A default block and its head go out in one system call.
-constexpr size_t kBytesPerWrite = 5 * kRecordBytes;
+/// What is encrypted at a time, and so the most that a full socket leaves as a backlog.
+constexpr size_t kBytesPerWrite = 8 * kRecordBytes;
+constexpr size_t kBytesPerRead = 16 * kRecordBytes;
+/// OpenSSL asks for more bytes only when it has no whole record left.
+constexpr size_t kMaxHeldBytes = SSL3_RT_MAX_PACKET_SIZE;
 /// For what a handshake has besides certificates. That is 2 KB at most, with the largest keys.
 constexpr size_t kHandshakeBytes = 8 << 10;
 
@@ -58,7 +62,8 @@ BIO* TlsSession::new_bio(TlsSession& session) {
       return static_cast<TlsSession*>(BIO_get_data(bio))->receive(bio, {data, data + bytes});
     });
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int bytes) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->backlog_.append(data, bytes);
+      TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      (session.sealed_ != nullptr ? *session.sealed_ : session.backlog_).append(data, bytes);
       return bytes;
     });
     BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
@@ -85,6 +90,8 @@ TlsSession::~TlsSession() { SSL_free(ssl_); }
 
 Task<> TlsSession::start(Socket& socket, Role role, Digest key) {
   auto session = std::make_unique<TlsSession>(socket, role, *context(), key);
+  // A key exchange can take milliseconds. A listener has a loop of its own for them.
+  session->shakes_hands_off_loop_ = role == Role::caller;
   co_await session->shake_hands();
   // Somebody in the middle could have offered a certificate in place of proof of the key.
   if (SSL_session_reused(session->ssl_) != 1) {
@@ -109,11 +116,18 @@ Task<> TlsSession::shake_hands(UnprovenSockets::Entry* entry) {
   handshake_allowance_ = kHandshakeBytes + SSL_get_max_cert_list(ssl_);
   while (true) {
     if (entry != nullptr) co_await entry->wait_for_turn();
-    drained_ = false;
-    ERR_clear_error();
-    const int result = SSL_do_handshake(ssl_);
-    const char* const reason = ERR_reason_error_string(ERR_peek_error());
-    if (result != 1 && failure(result) != 0) {
+    int result = 0;
+    const char* reason = nullptr;
+    const auto step = [&] {
+      drained_ = false;
+      ERR_clear_error();
+      result = SSL_do_handshake(ssl_);
+      reason = ERR_reason_error_string(ERR_peek_error());
+      if (result != 1) failure(result);
+    };
+    OffLoop stepping(socket_.loop(), shakes_hands_off_loop_ ? SIZE_MAX : 0, step);
+    co_await stepping.done();
+    if (error_ != 0) {
       if (error_ == EPROTO && reason != nullptr) {
         throw std::system_error(error_, std::generic_category(), std::string("TLS: ") + reason);
       }
@@ -127,19 +141,39 @@ Task<> TlsSession::shake_hands(UnprovenSockets::Entry* entry) {
   handshake_allowance_.reset();
 }
 
+size_t TlsSession::read_socket(std::span<char> space) {
+  if (drained_ || error_ != 0) return 0;
+  const iovec part = iovec_of(std::as_bytes(space));
+  const Progress progress = socket_.read_raw({&part, 1});
+  drained_ = progress.blocked;
+  error_ = progress.error;
+  return progress.bytes;
+}
+
+/// OpenSSL asks for one record at a time, and each system call may send an acknowledgement. So this
+/// takes more from the socket, but no more than the present `read` is sure to use up.
+void TlsSession::read_ahead() {
+  if (!ahead_.empty() || wanted_bytes_ < kMaxHeldBytes + kRecordBytes) return;
+  thread_local std::vector<char> memory(kBytesPerRead);
+  const auto space =
+      std::span(memory).first(std::min(kBytesPerRead, wanted_bytes_ - kMaxHeldBytes));
+  ahead_ = space.first(read_socket(space));
+}
+
 int TlsSession::receive(BIO* bio, std::span<char> space) {
   BIO_clear_retry_flags(bio);
   space = space.first(std::min(space.size(), handshake_allowance_.value_or(SIZE_MAX)));
-  if (space.empty()) {
-    error_ = EMSGSIZE;
-  } else if (!drained_) {
-    const iovec part = iovec_of(std::as_bytes(space));
-    const Progress progress = socket_.read_raw({&part, 1});
-    if (handshake_allowance_) *handshake_allowance_ -= progress.bytes;
-    drained_ = progress.blocked;
-    error_ = progress.error;
-    if (progress.bytes > 0) return static_cast<int>(progress.bytes);
+  if (space.empty()) error_ = EMSGSIZE;
+  read_ahead();
+  size_t bytes = std::min(space.size(), ahead_.size());
+  if (bytes > 0) {
+    std::memcpy(space.data(), ahead_.data(), bytes);
+    ahead_ = ahead_.subspan(bytes);
+  } else {
+    bytes = read_socket(space);
   }
+  if (handshake_allowance_) *handshake_allowance_ -= bytes;
+  if (bytes > 0) return static_cast<int>(bytes);
   if (error_ == 0) BIO_set_retry_read(bio);
   return -1;
 }
@@ -155,20 +189,28 @@ Progress TlsSession::read(std::span<const iovec> parts) {
   if (error_ != 0) return {.error = error_};
   drained_ = false;
   ERR_clear_error();
-  size_t total = 0;
+  const size_t total = wanted_bytes_ = bytes_in(parts);
+  const Finally forget([this] {
+    EA_CHECK(ahead_.empty() || error_ != 0);
+    ahead_ = {};
+    wanted_bytes_ = 0;
+  });
   for (const iovec& part : parts) {
-    for (size_t filled = 0, bytes = 0; filled < part.iov_len; filled += bytes, total += bytes) {
+    for (size_t filled = 0, bytes = 0; filled < part.iov_len; filled += bytes) {
       char* space = static_cast<char*>(part.iov_base) + filled;
-      if (SSL_read_ex(ssl_, space, part.iov_len - filled, &bytes) == 1) continue;
-      // What came before an error is handed over first.
-      return {.bytes = total, .blocked = failure(0) == 0};
+      if (SSL_read_ex(ssl_, space, part.iov_len - filled, &bytes) != 1) {
+        // What came before an error is handed over first.
+        return {.bytes = total - wanted_bytes_, .blocked = failure(0) == 0};
+      }
+      wanted_bytes_ -= bytes;
     }
   }
   return {.bytes = total};
 }
 
-/// Small parts share a record, and whole records are encrypted from where they lie.
-size_t TlsSession::encrypt(std::span<const iovec> parts) {
+/// Encrypts the next bytes after the first `skipped`, and says how many. Small parts share a
+/// record, and whole records are encrypted from where they lie.
+size_t TlsSession::encrypt(std::span<const iovec> parts, size_t skipped) {
   std::array<char, kRecordBytes> record;
   size_t staged = 0;
   size_t total = 0;
@@ -176,8 +218,10 @@ size_t TlsSession::encrypt(std::span<const iovec> parts) {
     if (bytes > 0 && SSL_write(ssl_, data, static_cast<int>(bytes)) <= 0) error_ = EPROTO;
   };
   for (const iovec& part : parts) {
-    const auto* data = static_cast<const char*>(part.iov_base);
-    const size_t bytes = std::min(part.iov_len, kBytesPerWrite - total);
+    const size_t start = std::min(skipped, part.iov_len);
+    skipped -= start;
+    const char* const data = static_cast<const char*>(part.iov_base) + start;
+    const size_t bytes = std::min(part.iov_len - start, kBytesPerWrite - total);
     total += bytes;
     if (staged + bytes > record.size()) seal(record.data(), std::exchange(staged, 0));
     if (bytes >= record.size()) {
@@ -192,22 +236,31 @@ size_t TlsSession::encrypt(std::span<const iovec> parts) {
   return total;
 }
 
-Progress TlsSession::send_backlog() {
-  if (backlog_.empty()) return {};
-  const iovec part = iovec_of(std::as_bytes(std::span(backlog_)));
+/// What the socket does not take becomes the backlog.
+Progress TlsSession::send(const std::string& records) {
+  const iovec part = iovec_of(std::as_bytes(std::span(records)));
   const Progress progress = socket_.write_raw({&part, 1});
   // A new string, so that an idle connection keeps no memory.
-  backlog_.substr(progress.error == 0 ? progress.bytes : backlog_.size()).swap(backlog_);
+  records.substr(progress.error == 0 ? progress.bytes : records.size()).swap(backlog_);
   return {.blocked = progress.blocked, .error = progress.error};
 }
 
 Progress TlsSession::write(std::span<const iovec> parts) {
-  if (has_backlog()) return send_backlog();
-  backlog_.reserve(kBytesPerWrite + kRecordBytes);
-  const size_t bytes = encrypt(parts);
-  Progress progress = send_backlog();
-  progress.bytes = bytes;
-  if (error_ != 0) progress.error = error_;
+  if (has_backlog()) return send(backlog_);
+  thread_local std::string records;
+  const size_t total = bytes_in(parts);
+  size_t taken = 0;
+  Progress progress;
+  while (taken < total && !progress.blocked && progress.error == 0) {
+    records.clear();
+    sealed_ = &records;
+    taken += encrypt(parts, taken);
+    sealed_ = nullptr;
+    if (taken < total) socket_.cork_next_write();  // So that only the last packet is short.
+    progress = send(records);
+    if (error_ != 0) progress.error = error_;
+  }
+  progress.bytes = taken;
   return progress;
 }
 

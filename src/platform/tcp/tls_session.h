@@ -42,21 +42,29 @@ class TlsSession {
   static unsigned copy_key(SSL* ssl, unsigned char* key, unsigned capacity);
 
   Task<> shake_hands(UnprovenSockets::Entry* entry = nullptr);
+  size_t read_socket(std::span<char> space);
+  void read_ahead();
   int receive(BIO* bio, std::span<char> space);
   int failure(int result);
-  size_t encrypt(std::span<const iovec> parts);
-  Progress send_backlog();
+  size_t encrypt(std::span<const iovec> parts, size_t skipped);
+  Progress send(const std::string& records);
 
   Socket& socket_;
   const Digest key_;
   SSL* ssl_;
-  /// Records that the socket has not taken yet: little more than a block.
+  /// Records that the socket has not taken yet: two blocks at most.
   std::string backlog_;
+  /// During a `write`, where new records go.
+  std::string* sealed_ = nullptr;
+  /// During a `read`: the room that is left, and what has been read from the socket for it.
+  size_t wanted_bytes_ = 0;
+  std::span<const char> ahead_;
   /// How many more bytes the handshake may read. OpenSSL skips some records for as long as they
   /// come, within one call.
   std::optional<size_t> handshake_allowance_;
   /// The socket had no more to read, earlier in this call.
   bool drained_ = false;
+  bool shakes_hands_off_loop_ = false;
   int error_ = 0;
 };
 

@@ -6,3 +6,6 @@ A marked `catch` showed the cause: two workers disagreed while a third was still
 **`a_worker_that_dies_at_any_sync_keeps_its_old_folder_whole`** once never died during the move, and failed its check of that. No folder was harmed.
 It kills the worker at its Nth sync, for each N, but the number of syncs varies: six sweeps ended at 23 or 24. Counting only those on the worker's own disk, all six ended at 15.
 To skip the move takes a shift of two syncs, which was not seen, so that cause is inferred. Both sweeps now run, and the second must meet the move.
+
+**`test_promises_hold_under_faults[plain-loop]`**, a third, once found that no run of cache hits had lasted through its pause. The client noted "hitting", upon which the driver pauses it, before it took a lock and made the run's first read.
+A pause in that lock or read was not timed, and if the read then threw, the run was not recorded at all. With a sleep of 0.5 s at that place the test fails in that way. The client now makes the note inside the run, and passes with the same sleep. The test's checks are unchanged.

@@ -58,9 +58,6 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - Read: modules past the 64th are not compared, nor are files that the opening host lacks.
 - Read: the simulator's audit of openings is skipped whole while any manifest is rotten.
 
-- Seen once, at a load of about 100 on 32 cores: `test_promises_hold_under_faults[plain-loop]` found no breach, but no run of hits had lasted through its pause (`hit_runs_stalled_for_1s`).
-  The client notes "hitting" before it first reads the clock, so a pause in between would go uncounted. A false abort could also have ended the run first. Neither is confirmed, and the test is unchanged.
-
 ## From the gravity solver
 
 - Simulated: an error in 2% of the points or fewer can pass the solver's sample. The one known cause of such errors is [fixed](../bugs/a-force-error-in-few-points-passes-the-sample.md).

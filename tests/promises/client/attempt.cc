@@ -111,8 +111,13 @@ void Attempt::run(std::uint64_t item) {
   std::uint64_t last_cell = random() % bulk_.array.size();
   for (int count = 0; count < load_.operations; ++count) {
     if (keep_hitting) {
-      record_.note(now_ms(), "hitting");
-      operations_.hit(bulk_, last_cell, [] { return keep_hitting.load(); });
+      // The driver pauses this process as soon as it reads the note. So that follows the run's
+      // first reading of the clock, and its first read, which may be a miss.
+      bool has_noted = false;
+      operations_.hit(bulk_, last_cell, [&] {
+        if (!std::exchange(has_noted, true)) record_.note(now_ms(), "hitting");
+        return keep_hitting.load();
+      });
     }
     operate(random, last_cell);
   }

@@ -49,6 +49,5 @@ The drafts gave it for nothing: a writer makes its draft, checks that its head i
 
 ## Folders of older releases
 
-`stopped-LEDGER` names no checkpoint, so only its time shows that it followed all other work in the folder. It cannot show a later job of 0.3.0 on the same store that crashed before its first checkpoint.
-If that store's disks answer, they are ahead of the checkpoint, and do not give way.
+No mark closes such a folder. At first a `stopped-LEDGER` that was its newest file did, but that [hid a later job](bugs/old-folders-mark-hides-a-later-job.md) on the same store.
 A folder with no mark and only a first checkpoint from one host looks just like a backup. It names no store, and is restored as before. [At first](checks-0.4-runs.md) any number of checkpoints passed.

@@ -20,7 +20,6 @@ class SharedFile {
 
   /// As of its opening.
   virtual uint64_t bytes() const = 0;
-  virtual int64_t modified_unix_ns() const { return 0; }
   /// Returns how many bytes it has read. Only the file's end makes them fewer than `into` holds.
   virtual Task<size_t> read(uint64_t offset, Buffer into) = 0;
   virtual Task<> write(uint64_t offset, Buffer bytes) = 0;

@@ -116,24 +116,8 @@ Task<bool> is_backup(SharedFolder& folder, const std::vector<std::string>& names
   co_return true;
 }
 
-/// Whether an older release's marks show that its job ended at `last`, and not at an earlier one.
-Task<bool> has_ended_at(SharedFolder& folder, const std::vector<std::string>& names,
-                        const Manifest& last) {
-  const wire::Run run = run_of(last);
-  const std::unique_ptr<SharedFile> success = co_await folder.open(success_mark_name(run.id()));
-  if (success && success->bytes() == 0 && run.state() == wire::Run::FINISHED) co_return true;
-  std::optional<int64_t> stopped_ns;
-  int64_t worked_ns = 0;
-  for (const std::string& name : names) {
-    const bool is_stop = name.starts_with(kStopMarkPrefix);
-    if (!is_stop && name != kLatestStoreName && !parse_name(name)) continue;
-    const std::unique_ptr<SharedFile> file = co_await folder.open(name);
-    if (file && is_stop) stopped_ns = std::max(stopped_ns.value_or(0), file->modified_unix_ns());
-    if (file && !is_stop) worked_ns = std::max(worked_ns, file->modified_unix_ns());
-  }
-  co_return stopped_ns&&* stopped_ns >= worked_ns;
-}
-
+/// No mark of an older release closes it. A later job on the same store left no trace here before
+/// its first checkpoint.
 Task<Head> imply_head(SharedFolder& folder, const std::vector<std::string>& names) {
   const SeriesEnd end = co_await read_end(folder);
   Head head{.is_implied = true};
@@ -146,13 +130,7 @@ Task<Head> imply_head(SharedFolder& folder, const std::vector<std::string>& name
   const std::unique_ptr<SharedFile> note = co_await folder.open(kLatestStoreName);
   const std::string noted = co_await read_text(note.get());
   head.store = strtoull(noted.c_str(), nullptr, 16);
-  if (!end.last_sound || !end.damage.empty()) co_return head;
-  const Manifest& last = *end.last_sound;
-  if (!note) head.store = last.store();
-  if (head.store != last.store()) co_return head;
-  const bool has_ended = co_await has_ended_at(folder, names, last);
-  head.is_open = !has_ended;
-  head.sequence = last.sequence();
+  if (!note && end.last_sound && end.damage.empty()) head.store = end.last_sound->store();
   co_return head;
 }
 

@@ -100,11 +100,9 @@ class PosixFile final : public SharedFile {
     struct stat status {};
     if (fstat(file_->descriptor.get(), &status) != 0) throw_errno("examine", file_->path);
     bytes_ = status.st_size;
-    modified_unix_ns_ = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
   }
 
   uint64_t bytes() const override { return bytes_; }
-  int64_t modified_unix_ns() const override { return modified_unix_ns_; }
   Task<size_t> read(uint64_t offset, Buffer into) override {
     return blocking(run_, [file = file_, offset, into] { return file->read(offset, into.span()); });
   }
@@ -119,7 +117,6 @@ class PosixFile final : public SharedFile {
   std::shared_ptr<const OpenFile> file_;
   RunBlocking run_;
   uint64_t bytes_ = 0;
-  int64_t modified_unix_ns_ = 0;
 };
 
 /// NFS has hard links but no exclusive rename, and some other file systems have it the other way.

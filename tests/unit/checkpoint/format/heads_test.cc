@@ -15,7 +15,6 @@ namespace epocharray::checkpoint {
 namespace {
 
 namespace fs = std::filesystem;
-using namespace std::chrono_literals;
 
 constexpr uint64_t kStore = 0xab;
 constexpr uint64_t kRun = 7;
@@ -50,10 +49,8 @@ class Heads : public testing::Test {
     run_now(publish(*folder_, manifest, draft));
   }
 
-  /// `age` is negative for a file that is later than those before.
-  void write(const std::string& name, const std::string& text, std::chrono::seconds age) {
+  void write(const std::string& name, const std::string& text) {
     std::ofstream(path_ / name) << text;
-    fs::last_write_time(path_ / name, fs::file_time_type::clock::now() - age);
   }
 
   TemporaryFolder temporary_;
@@ -82,40 +79,24 @@ TEST_F(Heads, ACheckpointIsPublishedOnlyUnderTheLast) {
   save(manifest);
 }
 
-TEST_F(Heads, AnOldFolderIsClosedOnlyByAStopThatFollowsAllItsWork) {
-  save(next_manifest());
+TEST_F(Heads, NoMarkClosesAnOldFolder) {
+  save(next_manifest(wire::Run::FINISHED));
+  write("stopped-01", "");
+  write(success_mark_name(kRun), "");
   EXPECT_TRUE(last().is_open);
   EXPECT_EQ(last().store, kStore);
-  write("stopped-01", "", 10s);
-  EXPECT_TRUE(last().is_open) << "a later job has taken that checkpoint";
-  write("stopped-02", "", -10s);
-  EXPECT_FALSE(last().is_open);
-  write(kLatestStoreName, "ab\n", 20s);
-  EXPECT_FALSE(last().is_open);
-  write(kLatestStoreName, "ab\n", -20s);
-  EXPECT_TRUE(last().is_open) << "the run has come back to that store since";
+  EXPECT_EQ(last().run.name(), "r");
   for (const char* other : {"cd\n", ""}) {
-    write(kLatestStoreName, other, 20s);
+    write(kLatestStoreName, other);
     EXPECT_TRUE(last().is_open);
     EXPECT_NE(last().store, kStore);
   }
 }
 
-TEST_F(Heads, AnOldFolderIsClosedByTheSuccessOfItsLastRun) {
-  save(next_manifest());
-  write(success_mark_name(kRun), "", 0s);
-  EXPECT_TRUE(last().is_open);
-  save(next_manifest(wire::Run::FINISHED));
-  EXPECT_FALSE(last().is_open);
-  EXPECT_EQ(last().run.name(), "r");
-  write(success_mark_name(kRun), "failed 1\n", 0s);
-  EXPECT_TRUE(last().is_open);
-}
-
 TEST_F(Heads, ABackupNamesNoStore) {
   save(next_manifest(wire::Run::UNFINISHED, /*run=*/0));
   EXPECT_EQ(last().number, 0);
-  write(kLatestStoreName, "ab\n", 0s);
+  write(kLatestStoreName, "ab\n");
   EXPECT_TRUE(last().is_open);
 }
 

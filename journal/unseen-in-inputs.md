@@ -14,6 +14,6 @@ and `np.column_stack` of single columns gets plain arrays. Their result is byte 
 Each search says whether its space is periodic, so the loss shows in what it prints.
 
 **A piece of another run whose ids prove nothing.** If it has no ids, or just those of the piece that it replaces, no byte marks it.
-Ids that repeat within a file are as good as none. [The check](bugs/piece-of-another-run-passes-as-data.md) finds every other repeat within a kind.
+Ids that are all the same, or that must wrap around, are as good as none. [The check](bugs/piece-of-another-run-passes-as-data.md) finds every other repeat within a kind.
 
 **A lone remark that looks like names.** `# made by hand` above three columns has the shape of what `numpy.savetxt` writes. A search then finds no coordinates, unless the remark has their names.

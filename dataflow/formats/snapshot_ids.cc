@@ -50,9 +50,7 @@ struct Ids {
   std::uint64_t steps() const {
     return (static_cast<std::uint64_t>(greatest) - static_cast<std::uint64_t>(least)) / step();
   }
-  /// Whether there are more ids than numbers on that way.
-  bool are_crowded() const { return count > 0 && count - 1 > steps(); }
-  /// Whether there are just as many.
+  /// Whether there are just as many ids as numbers on that way.
   bool should_be_consecutive() const { return count > 0 && count - 1 == steps(); }
   bool are_consecutive() const {
     return should_be_consecutive() &&
@@ -62,21 +60,10 @@ struct Ids {
   bool must_wrap_around() const { return count > 0 && count - 1 > most_in_type / step(); }
 };
 
-/// What was found in some slices of one kind. A slice is one of the equal parts of a file's rows.
-struct Finding {
-  Ids ids;
-  bool has_crowded_slice = false;  ///< Then the ids are not meant to differ, as zeros are not.
-
-  void add(const Finding& more) {
-    ids.add(more.ids);
-    has_crowded_slice |= more.has_crowded_slice;
-  }
-};
-
 struct Item {
   std::size_t part;
   std::uint64_t slices_per_file;
-  Range slices;  ///< They are numbered through all files.
+  Range slices;  ///< A slice is one of the equal parts of a file's rows. They are numbered through.
 };
 
 std::string group_in(const std::string& part) { return part.substr(0, part.find('/')); }
@@ -136,28 +123,26 @@ class SliceReader {
   Range left_;
 };
 
-Finding summarize(const Pieces& pieces, const Item& item) {
-  Finding found;
+Ids summarize(const Pieces& pieces, const Item& item) {
+  Ids ids;
   for (std::uint64_t slice = item.slices.begin; slice < item.slices.end; ++slice) {
-    Ids ids;
     for (SliceReader reader(pieces, item, slice); reader.has_more();) {
-      ids.most_in_type = reader.most_in_type();
+      ids.most_in_type = std::max(ids.most_in_type, reader.most_in_type());
       for (const std::int64_t id : reader.read_some()) ids.add(id);
     }
-    found.add({ids, ids.are_crowded()});
   }
-  return found;
+  return ids;
 }
 
 /// All ids of one part, for an exact comparison.
 IdSource source_of(const Pieces& pieces, std::size_t part, const std::vector<Item>& items,
-                   const std::vector<Finding>& findings) {
+                   const std::vector<Ids>& findings) {
   IdSource source;
   std::vector<Item> own;
   for (std::size_t index = 0; index < items.size(); ++index) {
     if (items[index].part != part) continue;
     own.push_back(items[index]);
-    source.counts.push_back(findings[index].ids.count);
+    source.counts.push_back(findings[index].count);
   }
   source.read = [&pieces, own](std::uint64_t index, const IdSource::Sink& sink) {
     const Item& item = own[index];
@@ -189,7 +174,8 @@ std::vector<Item> items_of(const Pieces& pieces) {
 [[noreturn]] void refuse(const Pieces& pieces, const std::string& kinds) {
   throw UsageError(fmt::format(
       "{0} to {1}: some {2} of {3} occur twice, so one of these files may be from another run. If "
-      "they are meant to, as in a tiled box, give each particle its own, or rename {2}",
+      "they are meant to, as in a tiled box or after splits, give each particle its own, or rename "
+      "{2}",
       pieces.paths.front(), pieces.paths.back(), kIds, kinds));
 }
 
@@ -198,18 +184,19 @@ std::vector<Item> items_of(const Pieces& pieces) {
 void check_ids_differ(Job* job, const Pieces& pieces, Windows& windows) {
   const std::vector<Item> items = items_of(pieces);
   if (items.empty() || !pieces.are_one_whole) return;
-  const std::vector<Finding> findings =
-      find_all<Finding>(job, "compare the ids of the input", windows, items.size(),
-                        [&](std::uint64_t index) { return summarize(pieces, items[index]); });
+  const std::vector<Ids> findings =
+      find_all<Ids>(job, "compare the ids of the input", windows, items.size(),
+                    [&](std::uint64_t index) { return summarize(pieces, items[index]); });
   if (findings.size() != items.size()) throw UsageError(pieces.paths[0] + ": it has changed");
-  std::vector<Finding> kinds(pieces.parts.size());
+  std::vector<Ids> kinds(pieces.parts.size());
   for (std::size_t index = 0; index < items.size(); ++index)
     kinds[items[index].part].add(findings[index]);
   Ids all;
   std::vector<std::size_t> undecided;
   for (std::size_t part = 0; part < kinds.size(); ++part) {
-    const Ids& ids = kinds[part].ids;
-    if (ids.count == 0 || kinds[part].has_crowded_slice || ids.must_wrap_around()) continue;
+    const Ids& ids = kinds[part];
+    // Ids that are all the same, as zeros are, only stand in for real ones.
+    if (ids.least >= ids.greatest || ids.must_wrap_around()) continue;
     if (ids.miss_a_number()) refuse(pieces, group_in(pieces.parts[part]));
     if (!ids.are_consecutive()) undecided.push_back(part);
     all.add(ids);
@@ -219,7 +206,7 @@ void check_ids_differ(Job* job, const Pieces& pieces, Windows& windows) {
   if (all.miss_a_number()) refuse(pieces, "its particles");
   if (all.are_consecutive()) return;
   for (const std::size_t part : undecided) {
-    if (only_pieces_share_ids(job, source_of(pieces, part, items, findings), windows))
+    if (do_pieces_share_ids(job, source_of(pieces, part, items, findings), windows))
       refuse(pieces, group_in(pieces.parts[part]));
   }
 }

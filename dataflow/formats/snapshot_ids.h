@@ -8,7 +8,7 @@
 namespace epocharray::dataflow::hdf5 {
 
 /// Throws UsageError if ParticleIDs that should be consecutive are not, or if two files share one
-/// of a kind whose ids differ within each file. Collective; without a `job`, the caller does all
+/// of a kind whose ids are not all the same. Collective; without a `job`, the caller does all
 /// the work. Like `check_rows_differ`, it must not be called under `lock()`.
 void check_ids_differ(Job* job, const Pieces& pieces, Windows& windows);
 

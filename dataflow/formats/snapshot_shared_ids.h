@@ -20,11 +20,10 @@ struct IdSource {
   std::function<void(std::uint64_t item, const Sink& sink)> read;
 };
 
-/// Whether an id is in two pieces, although no piece has one twice. Ids that repeat within a piece
-/// are not meant to differ, and so prove nothing.
+/// Whether an id is in two pieces. One piece may have it several times.
 ///
 /// Collective: it shuffles the ids, and releases the `windows` once they are read. Without a `job`,
 /// the caller sorts them all in memory.
-bool only_pieces_share_ids(Job* job, const IdSource& source, Windows& windows);
+bool do_pieces_share_ids(Job* job, const IdSource& source, Windows& windows);
 
 }  // namespace epocharray::dataflow::hdf5

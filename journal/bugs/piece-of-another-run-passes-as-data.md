@@ -8,7 +8,7 @@
 
 Only a kind whose ids are not consecutive, alone or with the other kinds, has them shuffled with their files' numbers, and sorted. That finds any id that two files share. A first version compared samples of 64 ids of the dark matter. It missed a piece of which a hundredth was repeated half of the time, and refused sound gas with dense ids of which a few repeat.
 
-Nothing is concluded from ids that repeat within one file, as zeros do, or that must wrap around in their type. The parts that have split off one of GIZMO's particles are left out.
+Nothing is concluded from ids that are all the same, as zeros are, or that must wrap around in their type. At first one repeat within a file excused its whole kind, and so hid a foreign piece. Now split particles that keep their id in two files are refused too, since nothing tells them from that. The parts that have split off one of GIZMO's particles are left out.
 
 **Test.** `test_a_piece_that_repeats_ids_is_refused` and the tests after it in tests/cluster/test_pieces.py.
 

@@ -137,12 +137,13 @@ def test_one_shared_id_is_found_among_ids_with_gaps(start, folder, kind, pieces,
 
 
 @pytest.mark.parametrize("are_dense", [False, True])
-def test_ids_that_repeat_within_a_piece_prove_nothing(start, folder, are_dense):
-    """Split particles may keep their id, and their parts may drift into several files."""
+def test_ids_that_repeat_within_a_piece_hide_none_that_pieces_share(start, folder, are_dense):
     ids = gapped_ids(2, 5000)
     ids = ids.argsort(axis=None).reshape(2, -1) if are_dense else ids
-    write_gapped(folder, 0, np.hstack([ids, [ids[0, 5:7], ids[0, 7:9]]]))
+    write_gapped(folder, 0, np.hstack([ids, ids[:, 5:7]]))
     start("import", "snap.0.h5", "all", *STORE).succeeds()
+    write_gapped(folder, 0, np.hstack([ids, [ids[0, 5:7], ids[0, 7:9]]]))
+    assert "occur twice" in refusal(start("import", "snap.0.h5", "mixed", *STORE))
 
 
 def test_gizmos_ids_are_compared_but_for_the_parts_that_have_split_off(start, folder):

@@ -304,6 +304,18 @@ def test_so_is_one_without_the_original_if_all_hosts_had_one_dir(make_hosts, fol
         assert launcher.wait(60) == 1 and "Give every host the same copy" in launcher.cause
 
 
+def test_and_if_each_had_its_own_dir(make_hosts, folder):
+    stores = StoreAndCopy(make_hosts(2), folder)
+    stores.path("copy", 1).rename(stores.path("second", 1))
+    for host in stores.all:
+        shutil.rmtree(stores.path("store", host))
+    rename(stores.hosts)
+    mixed = (stores.launch("copy", [0], *IMPATIENT, expect=1, write=2)
+             | stores.launch("second", [1], *IMPATIENT, expect=1, write=2))
+    for launcher in mixed.values():
+        assert launcher.wait(60) == 1 and "Give every host the same copy" in launcher.cause
+
+
 def test_a_fresh_copy_does_not_join_a_later_job_of_another(make_hosts, folder):
     stores = StoreAndCopy(make_hosts(4), folder)
     stores.path("copy", 3).rename(stores.path("second", 3))

@@ -42,8 +42,8 @@ FolderHome::FolderHome(fs::path folder) : folder_(std::move(folder)) {
     new_change_ = digest_of_change(home.parent_path().native(), folder_.parent_path().native());
     copying_change_ = is_copy ? new_change_ : note->value("copying_change", 0U);
     former_dir_ = digest_of(home.parent_path().native());
-    has_changed_hosts_ = !is_copy && home.filename() != folder_.filename();
     is_sure_ = is_copy || note->at("folder") == identity_of(folder_);
+    has_changed_hosts_ = is_sure_ && !is_copy && home.filename() != folder_.filename();
   } catch (const std::exception&) {
     // A note that can't be read tells nothing, and is made again.
   }
@@ -54,7 +54,8 @@ PathChange FolderHome::path_change() const {
 }
 
 bool FolderHome::has_gone_elsewhere(PathChange other) const {
-  // Where each host has a --dir of its own, a disk that changes hosts changes its path too.
+  // Where each host has a --dir of its own, a disk that changes hosts changes its path too. But
+  // only the very same folder is known to be of no other copy.
   if (has_changed_hosts_ && other.from != former_dir_) return false;
   return new_change_ != 0 && other.change != 0 && other.change != new_change_ &&
          other.change != copying_change_;

@@ -173,12 +173,9 @@ Share::Item Share::next(const char* file, int line) const {
   if (latest) {
     if (latest->was_unwound) refuse(kLeftEarly);
     const bool is_still_held = latest.use_count() > 1;
-    // As by `for (std::optional<uint64_t> item = share.next(); item; item = share.next())`.
-    const bool began_a_plain_optional = latest->is_first && !latest->was_tested;
-    if ((latest->line != line || latest->file != file) && !is_still_held && !began_a_plain_optional)
-      refuse(kSecondLoop);
+    if ((latest->line != line || latest->file != file) && !is_still_held) refuse(kSecondLoop);
   }
-  latest.reset(new Request{.file = file, .line = line, .is_first = !latest});
+  latest.reset(new Request{.file = file, .line = line});
   return {detail::take_item(*client_, attempt_, loop_, ahead_), latest};
 }
 

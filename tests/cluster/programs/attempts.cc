@@ -180,6 +180,10 @@ TEST(Attempts, ASecondLoopOverAShareHidesNoBreak) {
   Job job = Job::join();
   using Loop = std::function<void(const Share&)>;
   const std::vector<Loop> left_early{[](const Share& share) {
+                                       while (const std::optional<uint64_t> item = share.next())
+                                         break;
+                                     },
+                                     [](const Share& share) {
                                        while (const auto item = share.next()) break;
                                      },
                                      [](const Share& share) {
@@ -217,12 +221,6 @@ TEST(Attempts, OneLoopMayAskAShareFromSeveralLines) {
     }
   };
   EXPECT_EQ(job.phase("count", with_a_skip).integer("done"), 50);
-  const auto with_a_plain_optional = [](Phase& phase) {
-    const Share share = phase.share(Items{100});
-    std::optional<uint64_t> item = share.next();
-    for (; item; item = share.next()) phase.sum("done", 1);
-  };
-  EXPECT_EQ(job.phase("count", with_a_plain_optional).integer("done"), 100);
 }
 
 /// A thread has them from the aborted attempt, and ends them only after the retry's body.

@@ -1,4 +1,5 @@
 """Tells the library which modules the program uses, so that no run mixes two versions of one."""
+import gc
 import os
 import sys
 import sysconfig
@@ -49,6 +50,13 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
         _report(code.co_filename, "")
 
 
+def _run_before_import() -> set[str]:
+    """The files that were run before there was a hook, and whose variables are still held."""
+    files = (each.get("__file__") for each in gc.get_objects()
+             if type(each) is dict and "__spec__" in each)
+    return {file for file in files if isinstance(file, str)}
+
+
 def report_modules() -> None:
     """Reports the modules that are loaded, and from now on each that will be."""
     global _run_before_join
@@ -64,4 +72,5 @@ def report_modules() -> None:
 
 
 if "EPOCHARRAY_WORKER" in os.environ:
+    _run_before_join = _run_before_import()
     sys.addaudithook(_hear)

@@ -5,12 +5,14 @@
 #include <link.h>
 
 #include <atomic>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
 #include <span>
 #include <utility>
 
+#include "base/hash.h"
 #include "launcher/link/command.h"
 #include "launcher/link/file_states.h"
 #include "launcher/link/launcher_link.h"
@@ -61,6 +63,7 @@ void add(Code code) {
 struct Objects {
   struct Object {
     std::string file, build_id;
+    uintmax_t loaded_bytes = 0;  ///< The rest of its file is for debuggers.
   };
   std::vector<Object> all;
   std::set<std::string> needed;  ///< The names by which they have asked for each other.
@@ -103,10 +106,12 @@ int add_object(dl_phdr_info* object, size_t /*size*/, void* list) {
   static std::atomic<uint64_t> loads_seen = 0;
   Objects& objects = *static_cast<Objects*>(list);
   if (objects.all.empty() && loads_seen.exchange(object->dlpi_adds) == object->dlpi_adds) return 1;
-  std::string& build_id = objects.all.emplace_back(Objects::Object{object->dlpi_name}).build_id;
+  Objects::Object& added = objects.all.emplace_back(Objects::Object{object->dlpi_name});
   for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
     const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
-    if (segment.p_type == PT_NOTE) build_id += build_id_in(start, segment);
+    added.loaded_bytes =
+        std::max<uintmax_t>(added.loaded_bytes, segment.p_offset + segment.p_filesz);
+    if (segment.p_type == PT_NOTE) added.build_id += build_id_in(start, segment);
     if (segment.p_type == PT_DYNAMIC)
       add_needed(at_address<ElfW(Dyn)>(start), object->dlpi_addr, objects.needed);
   }
@@ -129,6 +134,20 @@ std::optional<Code> name_if_new(const Objects::Object& object, const Objects& ob
   if (objects.needed.contains(last_part)) code.name = last_part;
   if (all.extensions.contains(code.file)) code.name = all.extensions.at(code.file);
   return code;
+}
+
+/// A patch keeps the build id, and the file may have been replaced since it was loaded. So both
+/// count. The file's header is left out, which `strip` changes.
+std::string digest_of_object(const Objects::Object& object, const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(sizeof(ElfW(Ehdr)));
+  std::string sums = object.build_id, piece;
+  for (uintmax_t at = sizeof(ElfW(Ehdr)); at < object.loaded_bytes && file; at += piece.size()) {
+    piece.assign(std::min(kMaxReadBytes, object.loaded_bytes - at), '\0');
+    file.read(piece.data(), std::ssize(piece));
+    sums += fmt::format(" {}", checksum(std::as_bytes(std::span(piece))));
+  }
+  return std::to_string(digest_of_text(sums));
 }
 
 std::string digest_of_bytes(const fs::path& file) {
@@ -159,9 +178,8 @@ void note_libraries() {
     std::optional<Code> code = name_if_new(object, objects);
     if (!code) continue;
     report_code(code->file);
-    code->digest = object.build_id.empty()
-                       ? digest_of_bytes(object.file.empty() ? kOwnProgram : code->file)
-                       : std::to_string(digest_of_text(object.build_id));
+    if (is_ours(*code)) continue;
+    code->digest = digest_of_object(object, object.file.empty() ? kOwnProgram : code->file);
     add(std::move(*code));
   }
 }

@@ -11,7 +11,7 @@ struct Code {
   /// What the program has asked for: a module's or a library's name, or else the path.
   std::string name;
   std::string file;
-  std::string digest;  ///< Of its bytes, or of the build id that the linker has given it.
+  std::string digest;  ///< Of its bytes.
 };
 
 /// For Python. `name` is empty for a file that is run by its path. Give an extension module before

@@ -11,7 +11,7 @@ The earlier fixes had been guesses with bounds: a sample of 16 MiB, a note that 
 ## Code
 
 Code is a parameter that the library declares, so no format changed. Python reports each module when it is found, and each file that is run by its path.
-Before each phase and commit the worker asks the loader whether any object is new, which is one comparison, and declares its build id.
+Before each phase and commit the worker asks the loader whether any object is new, which is one comparison, and declares its build id and a checksum.
 
 | Question | Options | Chosen |
 |---|---|---|
@@ -41,15 +41,26 @@ The hard part is to tell the run's own new files from anybody else's, after a cr
 | Every host polls | 400 hosts ask the file server for ever. |
 | A hidden file or an attribute in the folder | The program lists the file as an input. NFS 3 has no attributes. |
 | fanotify, which names the process | It needs root, or Linux 5.13 and the writer's own process. |
+| inotify in the launcher, which takes all that changes during the job for its output | It was the first choice. A stranger's file passed for the run's own, also one from another host, since a writer listed the folder again. |
+| The descendants' open descriptors | A short write is over before anybody looks. |
+| A preloaded library | It misses static programs, and glibc's own calls. |
+| The program declares its outputs | Every program that writes snapshots would have to change. |
 
-Chosen: inotify in the launcher. It costs nothing while the folder is quiet. Each name that a process of this host touches while the job runs is the run's own, and is written at once
-into a note of that run, on the host and beside the checkpoints. A host that sees such a name lists the folder again, and so takes in the other hosts' files.
-The last writer's note is therefore complete, and the others' may not be. So the hosts' verdicts are pooled in the view change: one host that finds the folder the same is enough for all that share it.
-That also ended the refusal of a host that had been shut down earlier. No verdict at all is a refusal.
+Chosen: a seccomp filter with a listener, which all of the workers' descendants inherit, and which needs no privilege. It stops only the calls that open to write, truncate, make, rename or remove.
+The launcher finds their folder by its inode, so links and containers don't matter, and logs a new entry before the call goes on. The call has not run yet, so those that must fail are left out:
+`makedirs(exist_ok=True)` would else have made a whole folder of inputs the run's own. `O_RDWR` alone proves nothing, since Fortran opens its inputs so. Its outputs show by `ftruncate`.
+No filter is set up for a program without such a folder, for an empty one, or for our own commands.
+
+All other entries must stay as the run's first listing has them: at a resume, before a worker's restart, and when a host returns. The hosts' logs meet beside the checkpoints, and otherwise in the ledger,
+which only a host with an unexplained entry reads, for up to 4 s. At first it then listed the folder again, and never caught up with hosts that kept writing. A first plan had every writer read all logs, which for 400 hosts is gigabytes from etcd at each snapshot.
+A host may lack the log of one that is away, so the verdicts are still pooled: one host that finds the folder the same is enough for all that share it. No verdict at all is a refusal.
+
+The filter has a price. Setuid programs gain no privilege under it. A paused launcher holds up those calls, and a signal can end one with `EINTR`, as on NFS. A daemon that outlives the launcher can open nothing for writing.
+Linux before 5.7 has no such filter, and there any change refuses the resume.
 
 A first plan ignored a host's note if the run had committed since. A `drop` or a search commits too, and would have silenced all notes.
 
-What is left: another process on a job's host that changes the folder *while the job runs* passes for the run.
+What is left: a host that is new to a job without checkpoints has no listing. And a stranger's edit of one of the run's own files passes.
 
 ## Outputs
 

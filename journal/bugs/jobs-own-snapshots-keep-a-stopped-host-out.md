@@ -15,6 +15,6 @@ only if the run has made no commit since.
 
 **Fix.** A host's note of its folders does not count while the job that it left runs on without it.
 
-**Test.** `test_a_jobs_own_snapshots_keep_no_stopped_host_out` in `tests/cluster/test_same_inputs.py`. The script that showed the bug passes too.
+**Test.** `test_only_a_jobs_own_snapshots_keep_no_stopped_host_out` in `tests/cluster/test_same_inputs.py`. The script that showed the bug passes too.
 
 **Cost.** Such a host is not held to its folders, as after a crash.

@@ -15,6 +15,22 @@
 namespace epocharray::detail {
 namespace {
 
+/// For a host that joins a running job. The others are right, and need not stop for it.
+void exit_if_a_folder_has_changed(const Inputs& inputs, uint64_t run,
+                                  const std::vector<std::string>& outputs) {
+  std::map<std::string, bool> is_same;
+  for (const FolderCheck& check : inputs.folder_checks) {
+    if (check.run == run) is_same[check.name] |= check.is_same;
+  }
+  for (const auto& [name, is_it] : is_same) {
+    if (is_it || !inputs.files.contains(name) || std::ranges::count(outputs, name) != 0) continue;
+    exit_as_unfit(fmt::format(
+        "this host can't join the job: the folder {0} has changed since the run began, and not by "
+        "the run. If that has no bearing on the answer, add --may-differ '{0}'",
+        name));
+  }
+}
+
 /// A simulation keeps its steps in work arrays. One that has refused its input before it made any
 /// has nothing to lose, and its advice must work without --start-over. Only the disks know that.
 bool has_failed_without_steps(const wire::Run& run, const Catalogue& catalogue) {
@@ -90,6 +106,8 @@ void Client::choose_whether_to_commit() {
     }
     return why_not_to_commit(record, needs_resume(record, store));
   });
+  if (rank_info_.was_under_way)
+    exit_if_a_folder_has_changed(settings.inputs, rank_info_.run, outputs);
   std::ranges::for_each(outputs, report_output);
   report_run(rank_info_.run);
   if (!why.empty()) commit_nothing(std::move(why));

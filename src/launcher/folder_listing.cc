@@ -1,7 +1,9 @@
 #include "launcher/folder_listing.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
+
+#include <deque>
+#include <set>
 
 #include "launcher/link/file_states.h"
 
@@ -10,89 +12,91 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Every host lists the folder at each start, so there must be bounds.
-/// A subfolder whose entries would exceed this goes by its own time, which shows new names only.
-constexpr size_t kMaxEntries = 1 << 16;
 constexpr size_t kMaxReadFiles = 1024;
-constexpr uintmax_t kMaxReadBytesInAll = 64 << 20;
+constexpr off_t kMaxReadBytesInAll = 64 << 20;
+
+uint64_t stamp_in(const struct stat& status) {
+  if (S_ISDIR(status.st_mode)) return 0;
+  return digest_of_text(fmt::format("{} {}.{} {}.{}", status.st_size, status.st_mtim.tv_sec,
+                                    status.st_mtim.tv_nsec, status.st_ctim.tv_sec,
+                                    status.st_ctim.tv_nsec));
+}
+
+uint64_t digest_of_bytes(const fs::path& file) {
+  return digest_of_text(state_of_file(file, kMaxReadBytesInAll));
+}
 
 }  // namespace
 
-uint64_t FolderListing::key_of(const fs::path& within) { return digest_of_text(within.native()); }
+uint64_t NamedFolder::key_of(const fs::path& within) const {
+  return digest_of_text(name + '\0' + within.native());
+}
 
-std::vector<fs::path> FolderListing::entries_of(const fs::path& within, const Keys& except) {
-  const auto [names, is_new] = names_.try_emplace(within);
-  if (std::error_code error; is_new) {
-    for (fs::directory_iterator each(folder_ / within, error); each != end(each);
+bool NamedFolder::walk(const Visit& visit) const {
+  for (std::deque<fs::path> folders{{}}; !folders.empty(); folders.pop_front()) {
+    std::set<fs::path> entries;
+    std::error_code error;
+    for (fs::directory_iterator each(path / folders.front(), error); each != end(each);
          each.increment(error)) {
-      if (!is_left_out_(each->path())) names->second.insert(within / each->path().filename());
+      if (!is_left_out(each->path())) entries.insert(folders.front() / each->path().filename());
+    }
+    for (const fs::path& within : entries) {
+      struct stat status {};
+      stat((path / within).c_str(), &status);
+      const Next next = visit(within, status);
+      if (next == Next::stop) return false;
+      if (next == Next::enter && S_ISDIR(status.st_mode)) folders.push_back(within);
     }
   }
-  std::vector<fs::path> paths(names->second.begin(), names->second.end());
-  std::erase_if(paths, [&](const fs::path& path) { return except.contains(key_of(path)); });
-  return paths;
+  return true;
 }
 
-FolderListing::Entry& FolderListing::entry(const fs::path& within) {
-  const auto [entry, is_new] = entries_.try_emplace(within);
-  if (struct stat status{}; is_new && stat((folder_ / within).c_str(), &status) == 0) {
-    const std::string size_and_time =
-        fmt::format("{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-    entry->second = {
-        S_ISDIR(status.st_mode), S_ISREG(status.st_mode), uintmax_t(status.st_size), size_and_time,
-        fmt::format("{} {}.{}", size_and_time, status.st_ctim.tv_sec, status.st_ctim.tv_nsec)};
-  }
-  return entry->second;
-}
-
-/// Breadth first, and by name.
-void FolderListing::walk(const Keys& except, const Visit& visit) {
-  std::vector<fs::path> paths = entries_of({}, except);
-  for (size_t index = 0; index < paths.size(); ++index) {
-    Entry& found = entry(paths[index]);
-    bool is_opened = found.is_folder && paths.size() < kMaxEntries;
-    if (is_opened) {
-      const std::vector<fs::path> below = entries_of(paths[index], except);
-      is_opened = paths.size() + below.size() <= kMaxEntries;
-      if (is_opened) paths.insert(paths.end(), below.begin(), below.end());
-    }
-    visit(paths[index], found, is_opened);
-  }
-}
-
-uint64_t FolderListing::digest(const Keys& except) {
-  std::string text;
+std::optional<NamedFolder::Listing> NamedFolder::list(const IsOwn& is_own,
+                                                      const OnEntry& on_entry) const {
+  Listing listing;
   size_t files_left = kMaxReadFiles;
-  uintmax_t bytes_left = kMaxReadBytesInAll;
-  walk(except, [&](const fs::path& within, Entry& found, bool is_opened) {
-    text += within.native() + '\0';
-    if (is_opened) return;
-    if (!found.is_file || files_left == 0 || found.bytes > bytes_left) {
-      text += found.stamp + '\0';
-      return;
+  off_t bytes_left = kMaxReadBytesInAll;
+  const auto add = [&](const fs::path& within, const struct stat& status) {
+    if (is_own(key_of(within))) return Next::skip;
+    on_entry(within, status);
+    State& state = listing[key_of(within)] = {key_of(within.parent_path()), stamp_in(status)};
+    if (S_ISREG(status.st_mode) && files_left > 0 && status.st_size <= bytes_left) {
+      --files_left;
+      bytes_left -= status.st_size;
+      state.bytes = digest_of_bytes(path / within);
     }
-    --files_left;
-    bytes_left -= found.bytes;
-    if (!found.contents) found.contents = state_of_file(folder_ / within, kMaxReadBytesInAll);
-    text += *found.contents + '\0';
-  });
-  return digest_of_text(text);
+    return listing.size() > kMaxEntries ? Next::stop : Next::enter;
+  };
+  return walk(add) ? std::optional(std::move(listing)) : std::nullopt;
 }
 
-std::map<uint64_t, std::string> FolderListing::sizes_and_times(const Keys& except) {
-  std::map<uint64_t, std::string> all;
-  walk(except, [&](const fs::path& within, const Entry& found, bool is_opened) {
-    all[key_of(within)] = is_opened ? "" : found.size_and_time;
+std::vector<NamedFolder::Change> NamedFolder::changes(const Listing& listing,
+                                                      const IsOwn& is_own) const {
+  std::vector<Change> found;
+  const auto add = [&](const fs::path& entry, uint64_t key, uint64_t parent) {
+    found.push_back({entry, {key}});
+    for (; listing.contains(parent); parent = listing.at(parent).parent)
+      found.back().keys.push_back(parent);
+  };
+  std::set<uint64_t> seen{key_of({})};
+  walk([&](const fs::path& within, const struct stat& status) {
+    const uint64_t key = key_of(within);
+    if (is_own(key)) return Next::skip;
+    seen.insert(key);
+    if (const auto was = listing.find(key); was != listing.end()) {
+      const State& state = was->second;
+      if (state.bytes == 0
+              ? state.stamp == stamp_in(status)
+              : S_ISREG(status.st_mode) && state.bytes == digest_of_bytes(path / within))
+        return Next::enter;
+    }
+    add(path / within, key, key_of(within.parent_path()));
+    return Next::skip;
   });
-  return all;
-}
-
-std::vector<fs::path> FolderListing::folders(const Keys& except) {
-  std::vector<fs::path> all{{}};
-  walk(except, [&](const fs::path& within, const Entry&, bool is_opened) {
-    if (is_opened) all.push_back(within);
-  });
-  return all;
+  for (const auto& [key, was] : listing) {
+    if (!seen.contains(key) && seen.contains(was.parent)) add(path, key, was.parent);
+  }
+  return found;
 }
 
 }  // namespace epocharray

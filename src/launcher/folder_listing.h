@@ -1,54 +1,50 @@
 // What a folder that a program's arguments name holds, with its subfolders.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 namespace epocharray {
 
-/// It asks the file system each question once, so its answers stay those of its first use.
-class FolderListing {
- public:
-  /// Entries, by the `key_of` their paths within the folder.
-  using Keys = std::set<uint64_t>;
-  /// `is_left_out` is asked about the whole path of each entry.
-  FolderListing(std::filesystem::path folder,
-                std::function<bool(const std::filesystem::path&)> is_left_out)
-      : folder_(std::move(folder)), is_left_out_(std::move(is_left_out)) {}
+/// An entry is known by its *key*, which is a digest of the folder's name and the path within it.
+struct NamedFolder {
+  struct State {
+    uint64_t parent = 0;  ///< The key of the entry's folder.
+    uint64_t stamp = 0;   ///< Of its size and both times. 0 for a folder.
+    uint64_t bytes = 0;   ///< For the first small files, so that a fresh copy is the same. Else 0.
+  };
+  using Listing = std::map<uint64_t, State>;
+  using IsOwn = std::function<bool(uint64_t key)>;
+  /// Every host lists the folder at each start, so there must be a bound.
+  static constexpr size_t kMaxEntries = 1 << 16;
 
-  static uint64_t key_of(const std::filesystem::path& within);
+  std::string name;
+  std::filesystem::path path;
+  /// It is asked about the whole path of each entry.
+  std::function<bool(const std::filesystem::path&)> is_left_out;
 
-  /// Of all entries but `except`, and what is below those. The first small files go by their bytes,
-  /// so that a fresh copy of a small folder is the same, and the others by their stamps.
-  uint64_t digest(const Keys& except);
-  /// Of each of those entries, by its key.
-  std::map<uint64_t, std::string> sizes_and_times(const Keys& except);
-  /// The paths within the folder of those whose entries are among them. The first is empty.
-  std::vector<std::filesystem::path> folders(const Keys& except);
+  uint64_t key_of(const std::filesystem::path& within) const;
+  using OnEntry = std::function<void(const std::filesystem::path& within, const struct stat&)>;
+  /// Nothing if there are more than kMaxEntries, other than those that `is_own`.
+  std::optional<Listing> list(const IsOwn& is_own, const OnEntry& on_entry) const;
+  struct Change {
+    std::filesystem::path entry;  ///< The named folder, for an entry that is gone.
+    std::vector<uint64_t> keys;   ///< Its own, and those of the folders above it.
+  };
+  /// The entries that are not as in `listing`, but for those that `is_own`, and all below them.
+  std::vector<Change> changes(const Listing& listing, const IsOwn& is_own) const;
 
  private:
-  struct Entry {
-    bool is_folder = false, is_file = false;
-    uintmax_t bytes = 0;
-    std::string size_and_time, stamp;
-    std::optional<std::string> contents;
-  };
-  /// `is_opened` is true for a folder whose entries follow.
-  using Visit = std::function<void(const std::filesystem::path& within, Entry&, bool is_opened)>;
-  void walk(const Keys& except, const Visit& visit);
-  std::vector<std::filesystem::path> entries_of(const std::filesystem::path& within,
-                                                const Keys& except);
-  Entry& entry(const std::filesystem::path& within);
-
-  std::filesystem::path folder_;
-  std::function<bool(const std::filesystem::path&)> is_left_out_;
-  std::map<std::filesystem::path, std::set<std::filesystem::path>> names_;
-  std::map<std::filesystem::path, Entry> entries_;
+  enum class Next { enter, skip, stop };
+  using Visit = std::function<Next(const std::filesystem::path& within, const struct stat&)>;
+  /// Breadth first, and by name. False if it was stopped.
+  bool walk(const Visit& visit) const;
 };
 
 }  // namespace epocharray

@@ -3,17 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
-#include <poll.h>
-#include <sys/eventfd.h>
-#include <sys/inotify.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
 #include <unistd.h>
+#include <boost/asio/post.hpp>
 
-#include <cstring>
 #include <fstream>
-#include <nlohmann/json.hpp>
-#include <random>
+#include <span>
+#include <sstream>
 
 #include "base/log.h"
 #include "base/threads.h"
@@ -21,26 +16,23 @@
 #include "launcher/link/command.h"
 #include "launcher/link/file_states.h"
 #include "launcher/link/file_systems.h"
+#include "launcher/link/secret.h"
 
 namespace epocharray {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FolderWatch::Note, digest, own)
-
 namespace {
 
 namespace fs = std::filesystem;
-using Clock = std::chrono::steady_clock;
 
+/// It has a folder for each run, with a `listing-KEY` of each named folder, and each launcher's
+/// log.
 constexpr const char* kNotesFolder = "folders-of-runs";
-constexpr size_t kMaxNotes = 8;
+constexpr size_t kMaxRuns = 8;
 constexpr size_t kMaxSyncs = 16;
 constexpr size_t kMaxFolders = 64;
 constexpr size_t kMaxOwnEntries = 1 << 20;
-/// At most this part of the time goes into listing.
-constexpr int kRestsPerListing = 10;
-constexpr std::chrono::milliseconds kLeastRest{100};
-/// A file that is being written gives an event for each call.
-constexpr std::chrono::milliseconds kRestAfterEvents{2};
+/// They go through the ledger, which must stay small.
+constexpr size_t kMaxToldEntries = 4096;
+constexpr size_t kBytesPerEntry = 17;
 /// What Python, Slurm and examples/job.sbatch write before the launcher starts, or after its end.
 constexpr const char* kNamesOfTools[] = {"__pycache__", "slurm-*.out",
                                          "epocharray-+([-0-9])?(.unsaved|.stores)"};
@@ -49,12 +41,6 @@ constexpr const char* kNamesOfTools[] = {"__pycache__", "slurm-*.out",
 fs::path real_path(const fs::path& path) {
   std::error_code ignored;
   return (fs::weakly_canonical(fs::absolute(path), ignored) / "").parent_path();
-}
-
-void add_if_within(const fs::path& folder, const fs::path& path, FolderListing::Keys& keys) {
-  const fs::path within = path.lexically_normal().lexically_relative(folder.lexically_normal());
-  if (!within.native().starts_with("../") && within != ".")
-    keys.insert(FolderListing::key_of((within / "").parent_path()));
 }
 
 /// The same on all hosts that see one folder.
@@ -68,67 +54,89 @@ uint64_t place_of(const fs::path& folder) {
 }
 
 /// The newest first.
-std::vector<fs::path> notes_in(const fs::path& place) {
+std::vector<fs::path> entries_of(const fs::path& folder) {
   std::multimap<fs::file_time_type, fs::path, std::greater<>> by_time;
   std::error_code error, ignored;
-  for (fs::directory_iterator each(place, error); each != end(each); each.increment(error)) {
-    if (each->path().extension() == ".json") by_time.emplace(each->last_write_time(ignored), *each);
-  }
-  std::vector<fs::path> files;
-  for (const auto& [time, file] : by_time) files.push_back(file);
-  return files;
+  for (fs::directory_iterator each(folder, error); each != end(each); each.increment(error))
+    by_time.emplace(each->last_write_time(ignored), *each);
+  std::vector<fs::path> entries;
+  for (const auto& [time, entry] : by_time) entries.push_back(entry);
+  return entries;
 }
 
-/// Returns whether the file was another. Several hosts may write it at once.
-bool write_note(const fs::path& file, const std::string& text) {
-  if (read_file(file) == text) return false;
-  make_private_folder(file.parent_path());
-  const fs::path draft = fmt::format("{}.{}", file.string(), std::random_device()());
-  replace_file(draft, text, Durability::cached);
+uint64_t run_of(const fs::path& notes) { return strtoull(notes.filename().c_str(), nullptr, 10); }
+
+std::string name_of_listing(const NamedFolder& folder) {
+  return fmt::format("listing-{}", folder.key_of({}));
+}
+
+std::optional<NamedFolder::Listing> read_listing(const fs::path& path) {
+  std::ifstream file(path);
+  NamedFolder::Listing listing;
+  size_t count = 0;
+  if (!(file >> count)) return std::nullopt;
+  for (uint64_t key = 0; file >> key;)
+    file >> listing[key].parent >> listing[key].stamp >> listing[key].bytes;
+  return listing.size() == count ? std::optional(std::move(listing)) : std::nullopt;
+}
+
+/// Several hosts may write it at once.
+void write_listing(const fs::path& file, const NamedFolder::Listing& listing) {
+  std::string text = std::to_string(listing.size());
+  for (const auto& [key, state] : listing)
+    text += fmt::format("\n{} {} {} {}", key, state.parent, state.stamp, state.bytes);
+  const fs::path draft = fmt::format("{}.{}", file.string(), random_id());
+  write_file(draft, text, Durability::cached);
   fs::rename(draft, file);
-  return true;
 }
 
 void sync_and_prune(const fs::path& file) {
+  const fs::path place = file.parent_path().parent_path();
   for (const fs::path& path : {file, file.parent_path()})
     fsync(Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get());
-  const std::vector<fs::path> notes = notes_in(file.parent_path());
+  const std::vector<fs::path> runs = entries_of(place);
   std::error_code ignored;
-  for (size_t index = kMaxNotes; index < notes.size(); ++index) fs::remove(notes[index], ignored);
+  for (size_t index = kMaxRuns; index < runs.size(); ++index) fs::remove_all(runs[index], ignored);
+}
+
+void warn(const std::string& folder, std::string_view why) {
+  write_log_line(LogLevel::warning,
+                 fmt::format("a resume or a worker's restart may be refused for the folder {}, "
+                             "unless you name it in --may-differ: {}",
+                             folder, why));
 }
 
 }  // namespace
 
-FolderWatch::FolderWatch(const JobOptions& options, const fs::path& home) {
+FolderWatch::FolderWatch(const JobOptions& options, const fs::path& home)
+    : takes_changes_(options.worker.start == Start::resume_changed),
+      name_of_log_(fmt::format("own-{}", random_id())) {
   if (!options.command.empty() || options.folder.empty()) return;
   const CheckpointSettings& checkpoints = options.worker.checkpoint;
   const fs::path source = checkpoint::parse_checkpoint_path(checkpoints.from).folder;
-  for (const fs::path& place : {home, fs::path(checkpoints.folder), source}) {
-    if (place.empty()) continue;
-    if (place != source || place == checkpoints.folder)
-      places_of_notes_.push_back(place / kNotesFolder);
-    for (const fs::path& file : notes_in(place / kNotesFolder)) {
-      const auto notes = nlohmann::json::parse(std::ifstream(file), nullptr, false);
-      if (notes.is_object()) earlier_notes_.emplace(strtoull(file.stem().c_str(), {}, 10), notes);
-    }
+  for (const fs::path& place : {home, fs::path(checkpoints.folder)}) {
+    if (!place.empty()) places_of_notes_.push_back(place / kNotesFolder);
   }
-  for (const fs::path& path : {fs::path(options.folder), fs::path(checkpoints.folder), source,
-                               fs::path("/dev/stdout"), fs::path("/dev/stderr")}) {
+  written_places_ = places_of_notes_.size();
+  if (!source.empty()) places_of_notes_.push_back(source / kNotesFolder);
+  for (const fs::path& path :
+       {fs::path(options.folder), fs::path(checkpoints.folder), source,
+        fs::path(options.monitor.report), fs::path("/dev/stdout"), fs::path("/dev/stderr")}) {
     if (!path.empty()) left_out_.insert(real_path(path));
   }
   store_ = real_path(options.folder);
   for (const std::string& path : paths_in(options.program)) add_folder(path, options);
   if (folders_.empty()) return;
-  bell_ = Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!bell_) throw_errno("make", "an eventfd");
+  read_logs(/*keeps_own=*/true);
+  for (Folder& folder : folders_) list(folder);
   const NoSignals no_signals;
-  thread_ = start_thread([this] { run(); });
-}
-
-FolderWatch::~FolderWatch() {
-  const std::lock_guard lock(mutex_);
-  is_ending_ = true;
-  if (bell_) eventfd_write(bell_.get(), 1);
+  saver_.emplace(1);
+  try {
+    notifier_.emplace(std::bind_front(&FolderWatch::note_write, this));
+  } catch (const std::system_error& error) {
+    warn(folders_.front().name,
+         fmt::format("the run's own writes can't be seen: {}", error.what()));
+  }
 }
 
 bool FolderWatch::is_left_out(const fs::path& path) const {
@@ -139,40 +147,143 @@ bool FolderWatch::is_left_out(const fs::path& path) const {
          path.parent_path() == store_;
 }
 
-FolderListing FolderWatch::list(const fs::path& path) const {
-  return {path, std::bind_front(&FolderWatch::is_left_out, this)};
-}
-
 void FolderWatch::add_folder(const std::string& path, const JobOptions& options) {
-  const std::string name = name_of_input(path);
-  const bool may_differ = std::ranges::count(options.may_differ, name) != 0;
-  const bool has_note = std::ranges::any_of(
-      earlier_notes_, [&](const auto& notes) { return notes.second.contains(name); });
-  std::error_code ignored;
-  if ((!has_note && (may_differ || !fs::is_directory(path, ignored))) ||
-      folders_.size() == kMaxFolders || std::ranges::count(folders_, name, &Folder::name) != 0)
+  const NamedFolder named{name_of_input(path), real_path(path),
+                          std::bind_front(&FolderWatch::is_left_out, this)};
+  if (folders_.size() == kMaxFolders ||
+      std::ranges::count(folders_, named.name, &Folder::name) != 0)
     return;
-  const fs::path whole = real_path(path);
-  Folder& folder = folders_.emplace_back(Folder{name, whole, place_of(whole), list(whole)});
+  Folder folder{named};
+  for (const fs::path& place : places_of_notes_) {
+    for (const fs::path& notes : entries_of(place)) {
+      if (auto listing = read_listing(notes / name_of_listing(folder)))
+        folder.earlier.push_back({run_of(notes), std::move(*listing)});
+    }
+  }
+  folder.may_differ = std::ranges::count(options.may_differ, folder.name) != 0;
+  std::error_code ignored;
+  // An empty folder is waiting for output.
+  const bool is_input =
+      !folder.may_differ && fs::is_directory(path, ignored) && !fs::is_empty(path, ignored);
+  if (!is_input && folder.earlier.empty()) return;
+  folder.place = place_of(folder.path);
+  const auto own_if_within = [&](const fs::path& root, const fs::path& entry) {
+    const fs::path within = entry.lexically_normal().lexically_relative(root.lexically_normal());
+    if (!within.native().starts_with("../") && within != "." && within != "..")
+      written_.insert(folder.key_of((within / "").parent_path()));
+  };
   // The next launcher may have another store, and another log.
-  for (const fs::path& each : left_out_) add_if_within(whole, each, folder.own);
+  for (const fs::path& each : left_out_) own_if_within(folder.path, each);
   // What the arguments name is compared by itself, or is an output.
   for (const std::string& word : options.program)
-    add_if_within(fs::absolute(path), fs::current_path() / word.substr(word.find('=') + 1),
-                  folder.own);
-  if (!events_) events_ = Descriptor(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-  for (const auto& [run, notes] : earlier_notes_) {
-    if (!notes.contains(name)) continue;
-    const Note& note = notes.at(name);
-    checks_.push_back({run, name, folder.place, folder.at_start.digest(note.own) == note.digest});
+    own_if_within(fs::absolute(path), fs::current_path() / word.substr(word.find('=') + 1));
+  folders_.push_back(std::move(folder));
+}
+
+void FolderWatch::list(Folder& folder) {
+  const auto remember = [&](const fs::path& within, const struct stat& status) {
+    by_inode_.emplace(std::pair(status.st_dev, status.st_ino), std::pair(&folder, within));
+  };
+  if (struct stat status{}; stat(folder.path.c_str(), &status) == 0) remember({}, status);
+  folder.at_start = folder.list(own_of(0), remember);
+  if (!folder.at_start && !folder.earlier.empty()) {
+    folder.only_for_run = folder.earlier.front().run;
+    folder.at_start = folder.list(own_of(folder.only_for_run), remember);
   }
-  folder.at_start.digest({});  // For a new run, whose program may soon change the files.
-  for (const fs::path& within : folder.at_start.folders({})) {
-    const int number = inotify_add_watch(events_.get(), (whole / within).c_str(),
-                                         IN_CREATE | IN_DELETE | IN_MODIFY | IN_MOVE);
-    if (number >= 0) watched_.emplace(number, std::pair(&folder, within));
-    folder.is_watched = folder.is_watched && (number >= 0 || errno == ENOENT);
+  if (!folder.at_start && !folder.may_differ)
+    warn(folder.name, fmt::format("it has over {} entries", NamedFolder::kMaxEntries));
+}
+
+NamedFolder::IsOwn FolderWatch::own_of(uint64_t run) const {
+  return [this, run](uint64_t key) {
+    const std::lock_guard lock(mutex_);
+    return own_.contains(key ^ run) || (run == run_ && written_.contains(key));
+  };
+}
+
+void FolderWatch::read_logs(bool keeps_own) {
+  for (const fs::path& place : places_of_notes_) {
+    for (const fs::path& notes : entries_of(place)) {
+      for (const fs::path& file : entries_of(notes)) {
+        if (!file.filename().native().starts_with("own-")) continue;
+        std::string entries;
+        std::getline(std::ifstream(file), entries, '\0');
+        learn(entries);
+        if (keeps_own && place == places_of_notes_.front()) logged_here_.insert(0, entries);
+      }
+    }
   }
+}
+
+std::string FolderWatch::own_entries() const {
+  const std::lock_guard lock(mutex_);
+  const size_t most = kMaxToldEntries * kBytesPerEntry;
+  return logged_here_.substr(logged_here_.size() - std::min(logged_here_.size(), most));
+}
+
+void FolderWatch::learn(const std::string& entries) {
+  const std::lock_guard lock(mutex_);
+  std::istringstream lines(entries);
+  for (uint64_t entry = 0; lines >> std::hex >> entry;) own_.insert(entry);
+}
+
+std::optional<fs::path> FolderWatch::first_foreign(const std::vector<NamedFolder::Change>& changes,
+                                                   uint64_t run) const {
+  for (const NamedFolder::Change& change : changes) {
+    if (std::ranges::none_of(change.keys, own_of(run))) return change.entry;
+  }
+  return std::nullopt;
+}
+
+FolderWatch::Unexplained FolderWatch::compare_with_runs() {
+  for (Folder& folder : folders_) {
+    for (Earlier& earlier : folder.earlier)
+      earlier.changes = folder.changes(earlier.listing, own_of(earlier.run));
+  }
+  return [this] {
+    read_logs(/*keeps_own=*/false);
+    std::optional<fs::path> since_latest;
+    std::vector<FolderCheck> checks;
+    for (Folder& folder : folders_) {
+      for (Earlier& earlier : folder.earlier) {
+        const std::optional<fs::path> found = first_foreign(earlier.changes, earlier.run);
+        earlier.is_same = !found;
+        checks.push_back({earlier.run, folder.name, folder.place, earlier.is_same});
+        if (&earlier == &folder.earlier.front() && !folder.may_differ && found)
+          since_latest = found;
+      }
+    }
+    const std::lock_guard lock(mutex_);
+    checks_ = std::move(checks);
+    return since_latest;
+  };
+}
+
+FolderWatch::Unexplained FolderWatch::compare_with_start() {
+  std::unique_lock lock(mutex_);
+  const uint64_t run = run_;
+  const std::set<std::string> ignored = ignored_;
+  lock.unlock();
+  std::vector<NamedFolder::Change> changes;
+  for (const Folder& folder : folders_) {
+    if (run == 0 || folder.may_differ || ignored.contains(folder.name)) continue;
+    if (const NamedFolder::Listing* listing = folder.listing_for(run)) {
+      std::ranges::move(folder.changes(*listing, own_of(run)), std::back_inserter(changes));
+    } else {
+      changes.push_back({folder.path});
+    }
+  }
+  return [this, run, changes = std::move(changes)] {
+    read_logs(/*keeps_own=*/false);
+    return first_foreign(changes, run);
+  };
+}
+
+const NamedFolder::Listing* FolderWatch::Folder::listing_for(uint64_t run) const {
+  for (const Earlier& each : earlier) {
+    if (each.run == run && each.is_same) return &each.listing;
+  }
+  return at_start && (only_for_run == 0 || only_for_run == run) ? &*at_start : nullptr;
 }
 
 std::vector<FolderCheck> FolderWatch::checks() const {
@@ -180,102 +291,88 @@ std::vector<FolderCheck> FolderWatch::checks() const {
   return checks_;
 }
 
+void FolderWatch::ignore(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  ignored_.insert(name);
+}
+
+pid_t FolderWatch::watch(const std::function<pid_t()>& spawn) {
+  return notifier_ ? notifier_->watch(spawn) : spawn();
+}
+
 void FolderWatch::keep_note_of(uint64_t run) {
   const std::lock_guard lock(mutex_);
   if (folders_.empty() || std::exchange(run_, run) == run) return;
   std::erase_if(checks_, [&](const FolderCheck& check) { return check.run == run; });
-  for (const Folder& folder : folders_) checks_.push_back({run, folder.name, folder.place, true});
-  eventfd_write(bell_.get(), 1);
+  for (const Folder& folder : folders_) {
+    checks_.push_back({run, folder.name, folder.place, true});
+    const NamedFolder::Listing* listing = folder.listing_for(run);
+    // A host that returns to a running job must not vouch for what has changed meanwhile.
+    const bool replaces = takes_changes_ || folder.may_differ;
+    save(name_of_listing(folder), [=](const fs::path& file) {
+      if (listing != nullptr && (replaces || !fs::exists(file))) write_listing(file, *listing);
+    });
+  }
+  log(written_);
 }
 
-void FolderWatch::run() {
-  const bool must_poll = !std::ranges::all_of(folders_, &Folder::is_watched);
-  Clock::time_point next_listing;
-  for (uint64_t saved_run = 0;;) {
-    std::array<pollfd, 2> waits{{{bell_.get(), POLLIN}, {events_.get(), POLLIN}}};
-    const bool is_due = must_poll || std::ranges::any_of(folders_, &Folder::has_news);
-    const auto rest = std::chrono::ceil<std::chrono::milliseconds>(next_listing - Clock::now());
-    poll(waits.data(), waits.size(), is_due ? int(std::max<int64_t>(rest.count(), 0)) : -1);
-    eventfd_t rings = 0;
-    eventfd_read(bell_.get(), &rings);
-    std::unique_lock lock(mutex_);
-    const auto [run, is_last] = std::pair(run_, is_ending_);
-    lock.unlock();
-    const bool is_other_run = std::exchange(saved_run, run) != run;
-    if (read_events() || is_other_run) save(run);
-    if (const Clock::time_point start = Clock::now(); start >= next_listing || is_last) {
-      if (list_again()) save(run);
-      next_listing = Clock::now() + std::max<Clock::duration>(
-                                        kRestsPerListing * (Clock::now() - start), kLeastRest);
-    }
-    if (is_last) return;
-    std::this_thread::sleep_for(kRestAfterEvents);
+void FolderWatch::note_write(WriteNotifier::Inode inode, const std::string& name) {
+  std::set<uint64_t> keys;
+  for (auto [each, end] = by_inode_.equal_range(inode); each != end; ++each) {
+    const auto& [folder, within] = each->second;
+    const fs::path entry = name.empty() ? within : within / name;
+    struct stat now {};
+    // If somebody has removed the entry, another file may have got its inode.
+    if (stat((folder->path / within).c_str(), &now) == 0 &&
+        std::pair(now.st_dev, now.st_ino) == inode && !is_left_out(folder->path / entry))
+      keys.insert(folder->key_of(entry));
   }
+  std::unique_lock lock(mutex_);
+  std::erase_if(keys, [&](uint64_t key) {
+    return written_.size() == kMaxOwnEntries || !written_.insert(key).second;
+  });
+  if (run_ == 0 || keys.empty()) return;
+  log(keys);
+  const std::shared_future<void> logged = last_save_;
+  lock.unlock();
+  logged.wait();
 }
 
-/// Returns whether any entry has become the run's own.
-bool FolderWatch::read_events() {
-  bool has_any = false;
-  int queued = 0;
-  ioctl(events_.get(), FIONREAD, &queued);
-  std::vector<char> bytes(queued);
-  const ssize_t count = read(events_.get(), bytes.data(), bytes.size());
-  inotify_event event{};
-  for (ssize_t at = 0; at < count; at += ssize_t(sizeof event + event.len)) {
-    std::memcpy(&event, &bytes[at], sizeof event);
-    for (Folder& folder : folders_) folder.has_news |= (event.mask & IN_Q_OVERFLOW) != 0;
-    if (event.len == 0) continue;
-    for (auto [each, end] = watched_.equal_range(event.wd); each != end; ++each) {
-      auto& [folder, within] = each->second;
-      const fs::path entry = within / &bytes[at + sizeof event];
-      if (is_left_out(folder->path / entry) || folder->own.size() == kMaxOwnEntries) continue;
-      if (folder->own.insert(FolderListing::key_of(entry)).second)
-        has_any = folder->has_news = true;
-    }
-  }
-  return has_any;
+void FolderWatch::log(const std::set<uint64_t>& keys) {
+  std::string entries;
+  for (const uint64_t key : keys) entries += fmt::format("{:016x}\n", key ^ run_);
+  logged_here_ += entries;
+  if (entries.empty()) return;
+  save(name_of_log_, [entries](const fs::path& path) {
+    const Descriptor file(
+        open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0600));
+    if (!file || !write_all(file.get(), entries)) throw_errno("write", path);
+  });
 }
 
-/// A folder to which this host writes may be written by the job's other hosts too, of which the
-/// kernel tells nothing. Returns whether any entry has become the run's own.
-bool FolderWatch::list_again() {
-  bool has_any = false;
-  for (Folder& folder : folders_) {
-    if (!std::exchange(folder.has_news, false) && folder.is_watched) continue;
-    std::vector<std::pair<uint64_t, std::string>> changed;
-    std::ranges::set_symmetric_difference(folder.at_start.sizes_and_times(folder.own),
-                                          list(folder.path).sizes_and_times(folder.own),
-                                          std::back_inserter(changed));
-    for (const auto& [key, state] : changed)
-      has_any |= folder.own.size() < kMaxOwnEntries && folder.own.insert(key).second;
-  }
-  return has_any;
+/// A thread does it, since the folder of checkpoints may hang.
+void FolderWatch::save(const std::string& name, std::function<void(const fs::path&)> write) {
+  std::packaged_task<void()> task([this, run = run_, name, write = std::move(write)] {
+    for (const fs::path& place : std::span(places_of_notes_).first(written_places_)) {
+      try {
+        const fs::path file = place / std::to_string(run) / name;
+        make_private_folder(file.parent_path());
+        write(file);
+        // The program need not wait for the disk, unless it makes many files at once.
+        if (syncs_.size() == kMaxSyncs) syncs_.pop_front();
+        syncs_.push_back(std::async(std::launch::async, sync_and_prune, file));
+      } catch (const std::system_error& error) {
+        warn(folders_.front().name, error.what());
+      }
+    }
+  });
+  last_save_ = task.get_future();
+  boost::asio::post(*saver_, std::move(task));
 }
 
-void FolderWatch::save(uint64_t run) {
-  if (run == 0) return;
-  Notes notes;
-  for (Folder& folder : folders_) {
-    Note& note = notes[folder.name] = {.own = folder.own};
-    for (auto [each, end] = earlier_notes_.equal_range(run); each != end; ++each) {
-      if (const auto earlier = each->second.find(folder.name); earlier != each->second.end())
-        note.own.insert(earlier->second.own.begin(), earlier->second.own.end());
-    }
-    note.digest = folder.at_start.digest(note.own);
-  }
-  for (const fs::path& place : places_of_notes_) {
-    try {
-      const fs::path file = place / fmt::format("{}.json", run);
-      if (!write_note(file, nlohmann::json(notes).dump())) continue;
-      // The next note must not wait for the disk, since the launcher may be killed meanwhile.
-      if (syncs_.size() == kMaxSyncs) syncs_.pop_front();
-      syncs_.push_back(std::async(std::launch::async, sync_and_prune, file));
-    } catch (const std::system_error& error) {
-      write_log_line(LogLevel::warning,
-                     fmt::format("a resume may need --may-differ for the folder {}: {}",
-                                 folders_.front().name, error.what()));
-    }
-  }
+FolderWatch::~FolderWatch() {
+  notifier_.reset();
+  if (saver_) saver_->join();
 }
 
 }  // namespace epocharray

@@ -1,76 +1,104 @@
-// Tells what a run writes to the folders that its arguments name from what changes there while the
-// run is stopped.
+// Tells what a run writes to the folders that its arguments name from what anybody else changes.
 //
-// An entry that a process of this host makes, changes or removes while the job runs is the run's
-// *own*. The launcher keeps a *note* of the own entries, with a digest of all others. It writes the
-// note at once, so that it outlasts a crash: into its folder, and beside the checkpoints.
+// An entry is the run's *own* only if a launcher has seen a process of the run make, replace or
+// remove it. All others must stay as the run's *listing* has them. The launcher keeps that listing,
+// and a log of its host's own entries, in its folder and beside the checkpoints. It logs an entry
+// before the process may go on, so that a crash loses none.
 #pragma once
 
 #include <deque>
 #include <future>
 #include <mutex>
-#include <thread>
+#include <set>
 
-#include "base/files.h"
 #include "launcher/folder_listing.h"
 #include "launcher/link/job_options.h"
+#include "launcher/write_notifier.h"
 
 namespace epocharray {
 
+/// Thread-safe.
 class FolderWatch {
  public:
-  /// Lists the folders, and compares them with the notes of recent runs. `home` is the launcher's.
+  /// Lists the folders. `home` is the launcher's.
   FolderWatch(const JobOptions& options, const std::filesystem::path& home);
   FolderWatch(const FolderWatch&) = delete;
   FolderWatch& operator=(const FolderWatch&) = delete;
   ~FolderWatch();
 
-  /// The outcome of that comparison, for a worker's settings.
+  bool is_idle() const { return folders_.empty(); }
+  /// Runs `spawn`. What the process that it starts, or a descendant, writes is the run's own.
+  pid_t watch(const std::function<pid_t()>& spawn);
+  /// The outcome of the last comparison, for a worker's settings.
   std::vector<FolderCheck> checks() const;
-  /// For a job that has been let into `run`. From now on the note of that run is kept current.
+  /// For a job that has been let into `run`.
   void keep_note_of(uint64_t run);
+  /// For a folder that turns out to be no input of the run.
+  void ignore(const std::string& name);
 
-  struct Note {
-    uint64_t digest = 0;
-    FolderListing::Keys own;
-  };
-  using Notes = std::map<std::string, Note>;  ///< By the folder's name.
+  /// A text from which the job's other hosts learn this one's own entries, and the way to learn.
+  std::string own_entries() const;
+  void learn(const std::string& entries);
+  /// Returns a change that no host is known to have made, among those that one look has found. A
+  /// new look would never catch up with hosts that keep writing.
+  using Unexplained = std::function<std::optional<std::filesystem::path>()>;
+  /// For before any worker starts. Its result renews `checks`, and tells of the latest run. All of
+  /// these calls may take long.
+  Unexplained compare_with_runs();
+  /// For a worker's restart.
+  Unexplained compare_with_start();
 
  private:
-  struct Folder {
-    std::string name;
-    std::filesystem::path path;
+  struct Earlier {
+    uint64_t run = 0;
+    NamedFolder::Listing listing;
+    std::vector<NamedFolder::Change> changes;
+    bool is_same = false;
+  };
+  struct Folder : NamedFolder {
     uint64_t place = 0;
-    FolderListing at_start;
-    FolderListing::Keys own;
-    bool has_news = false;   ///< Since it was last listed.
-    bool is_watched = true;  ///< False if the kernel has refused that. It is then polled.
+    bool may_differ = false;
+    std::vector<Earlier> earlier;  ///< The latest first.
+    std::optional<Listing> at_start;
+    uint64_t only_for_run = 0;  ///< If `at_start` had no room for that run's own entries.
+
+    const Listing* listing_for(uint64_t run) const;
   };
 
   bool is_left_out(const std::filesystem::path& path) const;
-  FolderListing list(const std::filesystem::path& path) const;
   void add_folder(const std::string& path, const JobOptions& options);
-  void run();
-  bool read_events();
-  bool list_again();
-  void save(uint64_t run);
+  void list(Folder& folder);
+  void read_logs(bool keeps_own);
+  NamedFolder::IsOwn own_of(uint64_t run) const;
+  std::optional<std::filesystem::path> first_foreign(
+      const std::vector<NamedFolder::Change>& changes, uint64_t run) const;
+  void note_write(WriteNotifier::Inode inode, const std::string& name);
+  // These two need the mutex.
+  void log(const std::set<uint64_t>& keys);
+  void save(const std::string& name, std::function<void(const std::filesystem::path&)> write);
 
-  std::vector<std::filesystem::path> places_of_notes_;  // Those to which it writes.
+  const bool takes_changes_;
+  const std::string name_of_log_;
+  std::vector<std::filesystem::path> places_of_notes_;  // The launcher's own is the first.
+  size_t written_places_ = 0;                           // That of --from is only read.
   std::filesystem::path store_;
-  std::set<std::filesystem::path> left_out_;      // The store, the checkpoints and the log.
-  std::multimap<uint64_t, Notes> earlier_notes_;  // By run.
+  std::set<std::filesystem::path> left_out_;  // The store, the checkpoints, the report and the log.
   std::deque<Folder> folders_;
-  Descriptor events_;
-  /// By inotify's number: a folder, and a path within it.
-  std::multimap<int, std::pair<Folder*, std::filesystem::path>> watched_;
-  std::deque<std::future<void>> syncs_;
+  /// The entries of each `at_start`, with their paths within the folder.
+  std::multimap<WriteNotifier::Inode, std::pair<const Folder*, std::filesystem::path>> by_inode_;
+  std::deque<std::future<void>> syncs_;  // Only `saver_` uses them.
 
-  mutable std::mutex mutex_;  // For these three. Otherwise only the thread changes anything.
+  mutable std::mutex mutex_;  // For the next seven.
   std::vector<FolderCheck> checks_;
+  std::set<std::string> ignored_;
   uint64_t run_ = 0;
-  bool is_ending_ = false;
-  Descriptor bell_;
-  std::jthread thread_;
+  std::set<uint64_t> written_;  // The keys that this launcher has found to be own.
+  std::set<uint64_t> own_;      // From the logs and from other hosts. Each is a key XOR its run.
+  std::string logged_here_;
+  std::shared_future<void> last_save_;
+
+  std::optional<boost::asio::thread_pool> saver_;
+  std::optional<WriteNotifier> notifier_;
 };
 
 }  // namespace epocharray

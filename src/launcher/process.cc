@@ -218,7 +218,8 @@ std::string Exit::describe() const {
 Process::Process(RealLoop& loop, Plan plan) : loop_(loop) {
   std::vector<Pipe> outputs(plan.outputs.size());
   Pipe lifeline;
-  pid_ = spawn(plan, outputs, lifeline);
+  const auto start = [&] { return spawn(plan, outputs, lifeline); };
+  pid_ = plan.spawner ? plan.spawner(start) : start();
   arm(lifeline, pid_);
   lifeline_ = std::move(lifeline.write);
   for (size_t i = 0; i < outputs.size(); ++i) {

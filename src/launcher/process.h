@@ -45,6 +45,8 @@ class Process {
     std::string withheld_prefix;
     /// SIGUSR1 is meant for the launcher, but Slurm sends it to every process of a step.
     bool blocks_usr1 = false;
+    /// If set, it is given the call that starts the child, and may make that on another thread.
+    std::function<pid_t(const std::function<pid_t()>&)> spawner;
   };
   /// How many of the launcher's file descriptors a worker takes.
   static constexpr int kDescriptorsEach = 5;

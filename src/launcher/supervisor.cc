@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "base/threads.h"
 #include "epocharray/errors.hpp"
 #include "launcher/link/folder_checks.h"
 #include "launcher/link/starts.h"
@@ -26,6 +27,9 @@ constexpr Duration kTimeToStop = 3s;
 constexpr Duration kFolderCheckPeriod = 250ms;
 constexpr Duration kSilenceCheckPeriod = 1s;
 constexpr Duration kRestartDelay = 100ms;
+constexpr Duration kTellingPeriod = 250ms;
+/// A change in a named folder may be another host's, which has not told of it yet. That is 4 s.
+constexpr int kTriesToExplain = 6;
 constexpr int kMaxRestartDoublings = 5;
 constexpr size_t kLeaseHoldersKept = 4;
 constexpr uint64_t kReservedDescriptors = 64;
@@ -39,6 +43,17 @@ constexpr char kNoCheckpointWithoutJob[] =
 
 void pass_on(int descriptor, const std::string& prefix, std::string_view line) {
   monitoring::print_line(descriptor, fmt::format("{}{}", prefix, line));
+}
+
+template <class Result>
+Task<Result> on_a_thread(RealLoop& loop, std::function<Result()> work) {
+  std::future<Result> result;
+  {
+    const NoSignals no_signals;
+    result = std::async(std::launch::async, std::move(work));
+  }
+  while (result.wait_for(0s) != std::future_status::ready) co_await sleep(loop, 5ms);
+  co_return result.get();
 }
 
 void fail_if_successful(Outcome& outcome, std::string cause) {
@@ -92,6 +107,9 @@ Supervisor::Supervisor(RealLoop& loop, const JobOptions& options,
 
 Task<Outcome> Supervisor::run(RestOfJob* rest) {
   rest_ = rest;
+  Scope telling;
+  if (rest_ != nullptr && !folders_.is_idle()) telling.spawn(keep_telling_own_entries());
+  co_await find_foreign_change(&FolderWatch::compare_with_runs);
   for (bool is_replay_due = true; is_replay_due;) {
     co_await run_workers();
     is_replay_due = co_await must_replay_end();
@@ -229,6 +247,11 @@ Task<> Supervisor::keep_running(Worker& worker) {
       co_await sleep(loop_, kRestartDelay);
       continue;
     }
+    if (worker.has_run && !folders_.is_idle()) {
+      const auto entry = co_await find_foreign_change(&FolderWatch::compare_with_start);
+      if (entry) keep_out(worker, *entry);
+      if (failure_ || is_drained_ || is_suspended_) continue;
+    }
     keep_out_if_code_changed(worker);
     if (worker.dismissed) break;
     try {
@@ -269,6 +292,7 @@ Task<> Supervisor::suspend() {
 
 void Supervisor::resume() {
   is_suspended_ = false;
+  told_entries_.clear();  // The ledger may be a new one.
   changed_.notify_all();
 }
 
@@ -302,6 +326,7 @@ void Supervisor::start(Worker& worker) {
                   },
                   [this, &worker](std::string_view line) { on_report(worker, line); }};
   plan.blocks_usr1 = !options_.worker.checkpoint.folder.empty();
+  plan.spawner = std::bind_front(&FolderWatch::watch, &folders_);
   EA_CHECK(plan.outputs.size() == kReportDescriptor);
   worker.process = std::make_unique<Process>(loop_, std::move(plan));
   worker.pid = worker.process->pid();
@@ -309,13 +334,42 @@ void Supervisor::start(Worker& worker) {
 
 void Supervisor::keep_out_if_code_changed(Worker& worker) {
   const auto file = worker.has_run ? code_.find_changed() : std::nullopt;
-  if (!file) return;
+  if (file) keep_out(worker, *file);
+}
+
+void Supervisor::keep_out(Worker& worker, const std::filesystem::path& changed) {
   why_kept_out_ = fmt::format(
-      "worker {} is not started again, since {} has changed after the job began. If that file has "
-      "no bearing on the answer, name it in --may-differ",
-      worker.settings.name, file->string());
+      "worker {} is not started again, since {} has changed after the job began. If that has no "
+      "bearing on the answer, name it in --may-differ, or the folder that the arguments name",
+      worker.settings.name, changed.string());
   monitoring::announce(LogLevel::warning, why_kept_out_);
   dismiss(worker, SIGKILL);
+}
+
+Task<std::optional<std::filesystem::path>> Supervisor::find_foreign_change(Comparison compare) {
+  if (folders_.is_idle()) co_return std::nullopt;
+  Task<FolderWatch::Unexplained> look =
+      on_a_thread<FolderWatch::Unexplained>(loop_, std::bind_front(compare, &folders_));
+  const FolderWatch::Unexplained unexplained = co_await look;
+  for (int tries = 1;; ++tries) {
+    auto asking = on_a_thread(loop_, unexplained);
+    const std::optional<std::filesystem::path> change = co_await asking;
+    if (!change || rest_ == nullptr || failure_ || tries == kTriesToExplain) co_return change;
+    co_await sleep(loop_, kTellingPeriod * tries);
+    const std::string entries = co_await rest_->hear_own_entries();
+    folders_.learn(entries);
+  }
+}
+
+/// A job with --checkpoint has the logs there.
+Task<> Supervisor::keep_telling_own_entries() {
+  do {
+    if (std::string entries = folders_.own_entries(); entries != told_entries_) {
+      const bool is_told = co_await rest_->tell_own_entries(entries);
+      if (is_told) told_entries_ = std::move(entries);
+    }
+    co_await sleep(loop_, kTellingPeriod);
+  } while (options_.worker.checkpoint.folder.empty());
 }
 
 void Supervisor::on_report(Worker& worker, std::string_view line) {
@@ -343,6 +397,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::output:
       code_.ignore(report->text);
+      folders_.ignore(report->text);
       break;
     case Report::Kind::run:
       folders_.keep_note_of(strtoull(report->text.c_str(), nullptr, 10));

@@ -65,6 +65,10 @@ class Supervisor {
     virtual Task<bool> ask_to_stop() = 0;
     /// Whether a host has done so since the last call. The first that is answered only looks.
     virtual Task<std::optional<bool>> is_asked_to_stop() = 0;
+    /// Passes on what this host has written to named folders. False if the ledger is out of reach.
+    virtual Task<bool> tell_own_entries(std::string entries) = 0;
+    /// What all hosts have told so, or nothing.
+    virtual Task<std::string> hear_own_entries() = 0;
   };
 
   /// `folder` is this host's. Throws UsageError if the host can't support so many workers.
@@ -166,6 +170,11 @@ class Supervisor {
   static bool has_made_progress(const Heard& heard, const Exit& exit);
   bool may_restart(Worker& worker, const Exit& exit);
   void keep_out_if_code_changed(Worker& worker);
+  void keep_out(Worker& worker, const std::filesystem::path& changed);
+  using Comparison = FolderWatch::Unexplained (FolderWatch::*)();
+  /// A change that no host of the job has made.
+  Task<std::optional<std::filesystem::path>> find_foreign_change(Comparison compare);
+  Task<> keep_telling_own_entries();
   void hear_of_checkpoint(const Worker& worker, const std::string& report);
   void act_on_checkpoints();
   void note_job_left();
@@ -222,6 +231,7 @@ class Supervisor {
   /// The first that was lost after the last barrier.
   std::optional<Failure> loss_at_end_;
   std::string why_kept_out_;  ///< Of the last worker that would have run other code.
+  std::string told_entries_;
   std::string result_;
   Scope timers_;
 };

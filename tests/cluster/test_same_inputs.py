@@ -319,7 +319,8 @@ def test_a_repeat_is_held_to_the_folders_as_a_resume_is(run, folder):
     assert advice_of(run(*PROGRAM, "parts"))[1] == "parts"
 
 
-def test_a_jobs_own_snapshots_keep_no_stopped_host_out(make_hosts, write, folder):
+def test_only_a_jobs_own_snapshots_keep_no_stopped_host_out(make_hosts, write, folder):
+    write("each_turn = lambda: open(f'snapshots/{time.time_ns()}', 'w').close()")
     (folder / "snapshots").mkdir()
     (folder / "snapshots/0").touch()
     words = *OPTIONS, "--run", "r", *PROGRAM, "snapshots"
@@ -329,7 +330,10 @@ def test_a_jobs_own_snapshots_keep_no_stopped_host_out(make_hosts, write, folder
     jobs[2].process.terminate()
     jobs[2].wait(60)
     jobs[0].wait_for_output("holding", times=jobs[0].stdout.count("holding") + 10)
-    (folder / "snapshots/1").touch()
+    (folder / "snapshots/foreign").touch()
+    refused = hosts.launch(2, *words, env=ENV)
+    assert advice_of(refused)[1] == "snapshots" and "holding" not in refused.stdout
+    (folder / "snapshots/foreign").unlink()
     jobs[2] = hosts.launch(2, *words, env=ENV)
     jobs[2].wait_for_output("holding")
     finish(folder, *jobs)

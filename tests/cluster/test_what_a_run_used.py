@@ -139,6 +139,30 @@ def test_a_resume_compares_code_that_is_loaded_after_the_join(run, write, folder
     finish(folder, run("--resume", *advice, *PROGRAM))
 
 
+def test_a_resume_compares_a_library_that_is_patched_under_its_build_id(run, write, folder):
+    write(after=LOADS["library"][1])
+    install(folder, "library", 0x41414141)
+    stop(run(*PROGRAM))
+    subprocess.run(["strip", library := folder / "model.so"], check=True)
+    stop(run("--resume", *PROGRAM))
+    library.write_bytes(library.read_bytes().replace(b"AAAA", b"BBBB"))
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM))[1] == str(library)
+
+
+@pytest.mark.parametrize("runs", [
+    "import runpy; model = runpy.run_path('model.py')",
+    "from importlib.util import *; spec = spec_from_file_location('m', 'model.py')\n"
+    "spec.loader.exec_module(model := module_from_spec(spec)); del spec"])
+def test_a_resume_compares_a_file_that_is_run_before_the_import(run, folder, runs):
+    (folder / "adds.py").write_text(runs + (folder / "adds.py").read_text())
+    install(folder, "module", 1)
+    stop(run(*PROGRAM))
+    install(folder, "module", 2)
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM))[1] == str(folder / "model.py")
+
+
 @pytest.mark.parametrize("store", ["store", "new"])
 def test_resume_changed_takes_new_code_and_holds_the_run_to_that(run, write, folder, store):
     words = "--run", "r", "--checkpoint", "saved", *PROGRAM
@@ -259,6 +283,65 @@ def test_only_the_runs_own_files_may_be_new_in_a_folder(run, write, folder, data
     min(data.glob("snapshot-*")).unlink()
     shutil.copytree(data.rename(folder / "old"), data, copy_function=shutil.copyfile)
     finish(folder, run(*words, store=store))
+
+
+@pytest.mark.parametrize("change", ["touch new", "echo 2 > deep/part", "rm part"])
+def test_a_strangers_change_under_a_running_job_is_not_the_runs(run, write, folder, data, change):
+    """The program's calls that name the inputs change none of them."""
+    write(WRITES + "os.makedirs('data/deep', exist_ok=True)\n"
+          "for name in 'part', 'deep/part': os.open(f'data/{name}', os.O_RDWR | os.O_CREAT)")
+    job = run(*PROGRAM, "data", workers=3)
+    wait_for_holders(job, 3)
+    job.signal_machine("machine-2", signal.SIGKILL)
+    wait_for_holders(job, 4)
+    subprocess.run(change, shell=True, cwd=data, check=True)
+    job.signal_machine("machine-2", signal.SIGKILL)
+    job.wait_for_output("has changed after the job began")
+    stop(job)
+    advice = advice_of(run("--resume", *PROGRAM, "data", workers=3))
+    assert advice[1] == "data"
+    finish(folder, run("--resume", *advice, *PROGRAM, "data", workers=3))
+
+
+CHILDREN_WRITE = """
+cd data && mkdir -p deep/made/below && echo 1 > deep/made/below/rows && echo more >> ../link &&
+echo 1 > ../draft && mv ../draft moved && ln -s part symbolic && ln moved deep/hard &&
+mkfifo "$PWD/pipe" && rm deep/part && truncate -s 0 part && sed -i s/1/2/ log && cp log copy
+"""
+
+
+def test_what_the_programs_children_write_is_the_runs(run, write, folder, data):
+    (folder / "link").symlink_to("data/log")
+    write(f"os.path.exists('data/copy') or os.system({CHILDREN_WRITE!r})")
+    crash(run(*PROGRAM, "data"))
+    assert (data / "copy").exists()
+    finish(folder, run("--resume", *PROGRAM, "data"))
+
+
+@pytest.mark.parametrize("options", [(), ("--checkpoint", "saved")])
+def test_a_restart_tells_hosts_files_from_a_strangers(make_hosts, write, folder, data, options):
+    def kill_a_worker():
+        os.kill(int(re.findall(r"holding (\d+)", jobs[2].stdout)[-1]), signal.SIGKILL)
+
+    write(WRITES)
+    jobs = make_hosts(3).launch_all(*OPTIONS, *options, *PROGRAM, "data", env=ENV)
+    jobs[2].wait_for_output("holding", times=3)
+    kill_a_worker()
+    wait_for_holders(jobs[2], 2)
+    (data / "foreign").touch()
+    kill_a_worker()
+    jobs[2].wait_for_output("data/foreign has changed after the job began")
+    finish(folder, jobs[0], jobs[1])
+
+
+def test_a_folder_that_is_too_large_to_compare_is_not_taken_for_the_same(run, folder, data):
+    for name in range(1 << 16):
+        os.link(data / ("part", "log")[name % 2], data / f"deep/{name}")
+    stop(job := run(*PROGRAM, "data"))
+    assert "over 65536 entries" in job.stderr
+    (data / "deep/part").write_text("2")
+    advice = advice_of(run("--resume", *PROGRAM, "data"))
+    finish(folder, run("--resume", *advice, *PROGRAM, "data"))
 
 
 def test_a_folder_may_hold_the_store_the_logs_and_named_outputs(run, folder):

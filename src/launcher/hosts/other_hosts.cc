@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 /// It gets a new value whenever a host that is left out gets SIGUSR1.
 constexpr const char* kStopKey = "/stop";
+constexpr const char* kOwnEntriesFolder = "/own-entries/";
 constexpr Duration kFirstPause = 25ms;
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kQuietWait = 5s;
@@ -165,6 +166,19 @@ Task<std::optional<bool>> OtherHosts::is_asked_to_stop() {
   } catch (const std::exception&) {
     co_return std::nullopt;
   }
+}
+
+Task<bool> OtherHosts::tell_own_entries(std::string entries) {
+  return tell(kOwnEntriesFolder, std::move(entries), Duration());
+}
+
+Task<std::string> OtherHosts::hear_own_entries() try {
+  const auto by_host = co_await env_.read_keys_in(agent_.binding(), kOwnEntriesFolder);
+  std::string all;
+  for (const auto& [host, entries] : by_host) all += entries;
+  co_return all;
+} catch (const std::runtime_error&) {
+  co_return "";
 }
 
 /// The hosts of the ledger's members, and an even sample of all hosts.

@@ -22,6 +22,8 @@ class OtherHosts final : public Supervisor::RestOfJob {
   Task<bool> has_ended_since(uint64_t generation) override;
   Task<bool> ask_to_stop() override;
   Task<std::optional<bool>> is_asked_to_stop() override;
+  Task<bool> tell_own_entries(std::string entries) override;
+  Task<std::string> hear_own_entries() override;
   /// For a launcher that has waited in vain for the ledger since its start. It has seen no job
   /// running, and may be the start of one whose ports are closed. So silence does not count.
   Task<bool> is_worth_waiting();

@@ -148,8 +148,8 @@ bool FolderWatch::is_left_out(const fs::path& path) const {
 }
 
 void FolderWatch::add_folder(const std::string& path, const JobOptions& options) {
-  const NamedFolder named{name_of_input(path), real_path(path),
-                          std::bind_front(&FolderWatch::is_left_out, this)};
+  const NamedFolder named{
+      name_of_input(path), {}, std::bind_front(&FolderWatch::is_left_out, this)};
   if (folders_.size() == kMaxFolders ||
       std::ranges::count(folders_, named.name, &Folder::name) != 0)
     return;
@@ -166,6 +166,7 @@ void FolderWatch::add_folder(const std::string& path, const JobOptions& options)
   const bool is_input =
       !folder.may_differ && fs::is_directory(path, ignored) && !fs::is_empty(path, ignored);
   if (!is_input && folder.earlier.empty()) return;
+  folder.path = real_path(path);
   folder.place = place_of(folder.path);
   const auto own_if_within = [&](const fs::path& root, const fs::path& entry) {
     const fs::path within = entry.lexically_normal().lexically_relative(root.lexically_normal());

@@ -46,6 +46,12 @@ std::vector<std::uint64_t> Schedule::items_of(int phase) const {
   return items;
 }
 
+std::uint64_t Schedule::worker_of(std::uint64_t item, std::uint64_t workers,
+                                  std::uint64_t turn_items) const {
+  const std::uint64_t turns = std::max<std::uint64_t>(items_ / shards_ / workers / turn_items, 1);
+  return item * shards_ % items_ * (workers * turns) / items_ % workers;
+}
+
 std::optional<std::uint64_t> Schedule::after(std::uint64_t item, std::uint64_t waves) const {
   const std::uint64_t shard = item * shards_ / items_;
   const std::uint64_t wave = mirrored(shard, item - shard_start(shard)) + waves;

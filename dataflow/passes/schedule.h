@@ -29,10 +29,10 @@ class Schedule {
   int phases() const { return static_cast<int>(ends_.size()); }
   int phase_of(std::uint64_t item) const;
   std::vector<std::uint64_t> items_of(int phase) const;
-  /// Which of `parts` equal stretches of its shard holds the item.
-  std::uint64_t part_of_shard(std::uint64_t item, std::uint64_t parts) const {
-    return item * shards_ % items_ * parts / items_;
-  }
+  /// Which of its shard's `workers` gets the item, if they take equally many turns, each at a
+  /// stretch of at least `turn_items`, or else one turn.
+  std::uint64_t worker_of(std::uint64_t item, std::uint64_t workers,
+                          std::uint64_t turn_items) const;
   /// The item that runs `waves` positions after `item` in the same shard, if there is one. It may
   /// belong to a later phase.
   std::optional<std::uint64_t> after(std::uint64_t item, std::uint64_t waves = 1) const;

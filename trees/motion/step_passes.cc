@@ -225,7 +225,8 @@ class BucketPass {
         scratch_(passes.job,
                  kUsualBucketShare * buckets.total_points() / buckets.count() * kBytesPerPoint,
                  buckets.most_points() * kBytesPerPoint),
-        batches_(passes.job, passes.saved.old, by_buckets(passes.saved.old)) {}
+        batches_(passes.job, passes.saved.old, by_buckets(passes.saved.old),
+                 BatchPass::CacheLeft::little) {}
 
   /// It refers to this object.
   Pass pass(const Schedule& schedule, const BatchPass::ItemBody& body) {

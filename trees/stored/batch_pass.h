@@ -14,8 +14,14 @@ class BatchPass {
   /// Does an item's work, and calls `for_each_batch` once as a part of it.
   using ItemBody = std::function<void(Phase& phase, std::uint64_t item)>;
 
+  /// How much of the cache a pass's working memory leaves for blocks. With little, a machine's
+  /// workers take turns at its items, so that they can copy halos from each other's caches, and
+  /// they read less far ahead (journal/step-reads.md).
+  enum class CacheLeft { most, little };
+
   /// `tree` must outlive this object.
-  BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points = Batch::kMaxPoints);
+  BatchPass(Job& job, const Tree& tree, Cut cut, CacheLeft cache_left = CacheLeft::most,
+            std::uint64_t batch_points = Batch::kMaxPoints);
 
   /// The Pass to give to run_pass. It refers to this object.
   Pass pass(std::string name, Schedule schedule, ItemBody body);
@@ -31,6 +37,7 @@ class BatchPass {
   const Job& job_;
   const Tree& tree_;
   Cut cut_;
+  CacheLeft cache_left_;
   std::uint64_t batch_points_;
   std::vector<std::optional<std::uint64_t>> expected_;  // For each thread.
 };

@@ -23,6 +23,8 @@ constexpr std::uint64_t kMostPointsAhead = 1 << 16, kMemoryPerPointAhead = 512;
 /// Sources are read further ahead, in long requests. Otherwise traversals would ask for many of
 /// them first, as halo, a block at a time.
 constexpr std::uint64_t kMostSourcesAhead = 1 << 18, kMemoryPerSourceAhead = 256;
+/// For both, where little cache is left. What is read ahead takes the room of the halo in use.
+constexpr std::uint64_t kScarceMemoryPerPointAhead = 1024;
 
 /// Copies the part of a tree that holds a batch's points, `range`, into `nodes`. A node with only
 /// one child in the range is passed over.
@@ -149,32 +151,40 @@ PassResults sweep_items(Job& job, const std::string& name, const Tree& tree,
                         const std::function<void(const SweepItem& item)>& body,
                         std::uint64_t batch_points) {
   const Layout& layout = tree.layout;
-  BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), batch_points);
+  BatchPass batches(job, tree, std::bind_front(&Layout::item, &layout), BatchPass::CacheLeft::most,
+                    batch_points);
   const Schedule schedule = Schedule::even(layout.items(), layout.shards, 1).backwards();
   return run_pass(job, batches.pass(name, schedule, [&](Phase& phase, std::uint64_t item) {
     body({phase, item, [&](const BatchBody& each) { batches.for_each_batch(phase, item, each); }});
   }));
 }
 
-BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, std::uint64_t batch_points)
+BatchPass::BatchPass(Job& job, const Tree& tree, Cut cut, CacheLeft cache_left,
+                     std::uint64_t batch_points)
     : job_(job),
       tree_(tree),
       cut_(std::move(cut)),
+      cache_left_(cache_left),
       batch_points_(batch_points),
       expected_(job.threads()) {}
 
 /// A worker that takes consecutive items finds much of each halo in its own cache. The many workers
 /// of a larger machine gain more from working side by side, as they did when they wrote the points.
 int BatchPass::home_of(std::uint64_t item, const Schedule& schedule) const {
-  constexpr std::uint64_t kMostWorkersWithStretches = 4;
+  constexpr std::uint64_t kMostWorkersWithStretches = 8;
+  constexpr std::uint64_t kItemsPerTurn = 2;  // For each thread.
   const Range range = cut_(item);
   const int owner = range.empty() ? -1 : tree_.points.home_of(range.begin + range.size() / 2);
   if (owner < 0 || schedule.phases() > 1) return owner;
   const Range ranks = job_.ranks_on(job_.machine_of(owner));
   // After a change of the workers, a machine's items no longer make up one shard.
   const bool has_shard = ranks.size() * schedule.shards() == std::uint64_t(job_.size());
-  if (!has_shard || ranks.size() > kMostWorkersWithStretches) return owner;
-  return static_cast<int>(ranks.begin + schedule.part_of_shard(item, ranks.size()));
+  const Layout& layout = tree_.layout;
+  const bool takes_turns = cache_left_ == CacheLeft::little && layout.exceeds_caches(sizeof(Point));
+  if (!has_shard || (!takes_turns && ranks.size() > kMostWorkersWithStretches)) return owner;
+  const std::uint64_t turn_items =
+      takes_turns ? kItemsPerTurn * ceil_div(layout.threads(), layout.workers) : UINT64_MAX;
+  return static_cast<int>(ranks.begin + schedule.worker_of(item, ranks.size(), turn_items));
 }
 
 Pass BatchPass::pass(std::string name, Schedule schedule, ItemBody body) {
@@ -197,10 +207,14 @@ void BatchPass::for_each_batch(Phase& phase, std::uint64_t item, const BatchBody
 void BatchPass::run_batches(Phase& phase, std::uint64_t item, const BatchBody& body) {
   const Range range = cut_(item);
   const Range next = next_item() ? cut_(*next_item()) : Range{};
-  const std::uint64_t memory = tree_.layout.thread_bytes;
+  const auto affordable = [&](std::uint64_t bytes_per_point) {
+    return tree_.layout.thread_bytes /
+           (cache_left_ == CacheLeft::little ? kScarceMemoryPerPointAhead : bytes_per_point);
+  };
   const std::uint64_t points_ahead =
-      std::clamp(memory / kMemoryPerPointAhead, Batch::kMaxPoints, kMostPointsAhead);
-  const std::uint64_t sources_ahead = std::min(memory / kMemoryPerSourceAhead, kMostSourcesAhead);
+      std::clamp(affordable(kMemoryPerPointAhead), Batch::kMaxPoints, kMostPointsAhead);
+  const std::uint64_t sources_ahead =
+      std::min(affordable(kMemoryPerSourceAhead), kMostSourcesAhead);
   std::vector<Point> points;
   std::vector<Node> nodes;
   for (std::uint64_t first = range.begin; first < range.end; first += points.size()) {

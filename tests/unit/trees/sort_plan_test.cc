@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "dataflow/passes/schedule.h"
 #include "trees/memory/planes.h"
 #include "trees/sort/plan_layout.h"
 
@@ -136,6 +137,20 @@ TEST(Layout, MachinesThatActAsOneHaveAShardEachAndTheSameBuckets) {
   EXPECT_EQ(layout.buckets, apart.buckets);
   EXPECT_TRUE(SortPlan(apart, kBlockPoints).partitions);
   EXPECT_TRUE(SortPlan(layout, kBlockPoints).is_delivered);
+}
+
+TEST(Schedule, GivesTheWorkersOfEachShardEquallyManyTurns) {
+  const auto workers_of = [](std::uint64_t items, std::uint64_t turn_items) {
+    const Schedule schedule = Schedule::even(items, 2, 1);
+    std::string workers;
+    for (std::uint64_t item = 0; item < items; ++item)
+      workers += std::to_string(schedule.worker_of(item, 3, turn_items));
+    return workers;
+  };
+  EXPECT_EQ(workers_of(24, 2), "001122001122001122001122");
+  EXPECT_EQ(workers_of(18, 2), "000111222000111222");
+  EXPECT_EQ(workers_of(24, UINT64_MAX), "000011112222000011112222");
+  EXPECT_EQ(workers_of(4, 2), "0101");
 }
 
 TEST(Grouping, HasEveryBucketInOneGroupAlsoIfThereAreMoreGroups) {

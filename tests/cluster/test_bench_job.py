@@ -28,6 +28,13 @@ def test_the_solvers_of_two_threads_keep_the_bound_of_a_small_cache(start):
     assert figures["ok"] and (SANITIZED or figures["rss_over_cache_mib"] <= 32 + 16)
 
 
+def test_the_solvers_of_two_threads_leave_a_small_cache_room_for_their_halos(start):
+    figures = start("bench", "job", "--json", "--workers", 1, "--cache", "64MB", "--threads", 2,
+                    "-n", 1_700_000, "--steps", 2).succeeds(300).result()
+    (step,) = [stage for stage in figures["stages"] if stage["name"] == "knn and gravity 1"]
+    assert figures["ok"] and step["disk_bytes_read"] < 2.5 * 64 * figures["points"]
+
+
 def test_many_threads_keep_the_bound_of_a_small_cache(start):
     figures = start("bench", "job", "--json", "--workers", 2, "--cache", "64MiB", "--threads", 16,
                     "-n", 2_000_000, "--steps", 1, "--failure-timeout", 30).succeeds(300).result()

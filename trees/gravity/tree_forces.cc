@@ -31,6 +31,9 @@ constexpr double kListShare = 0.4;
 /// open. A step's arrivals need those again.
 constexpr std::uint64_t kAmpleSolverBytes = 20 << 20;
 constexpr std::uint64_t kCacheOverAmpleSolvers = 6;
+/// Where it can't, several solvers make do with this many times what a call needs. To open a leaf
+/// again costs far less than to read its block again (journal/small-caches.md).
+constexpr double kLeanPoolsOverCall = 1.5;
 /// In a large job, the connections use up the memory that a worker may have beside its cache. To
 /// make up for that, this much of the solvers' ample memory stays untouched for each peer.
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
@@ -82,15 +85,23 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
       tree.space.periodic() && job.threads() > 1 ? kListShare * call_bytes : 0,
       call_bytes - std::min(call_bytes, Solver::memory_bytes()));
   const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
-  if (job.threads() * (Solver::memory_bytes() + heap_bytes) <= most_share * job.pinnable_bytes()) {
+  const auto fits = [&](std::uint64_t pool_bytes, double share) {
+    return job.threads() * (pool_bytes + heap_bytes) <= share * job.pinnable_bytes();
+  };
+  const std::uint64_t least_bytes =
+      job.threads() == 1
+          ? Solver::memory_bytes()
+          : std::min<std::uint64_t>(Solver::memory_bytes(), kLeanPoolsOverCall * call_bytes);
+  if (fits(Solver::memory_bytes(), most_share) ||
+      fits(least_bytes, std::min(most_share, kMostReservedShare))) {
     const std::uint64_t bytes =
-        std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(),
-                   Solver::memory_bytes(), kAmpleSolverBytes);
+        std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(), least_bytes,
+                   kAmpleSolverBytes);
     scratch_.emplace(job, bytes);
     if (heap_bytes > 0) reservation_.emplace(job, heap_bytes);
     const std::uint64_t for_peers =
         kBytesPerPeer * (dataflow::worker_count(job) - 1) / job.threads();
-    solver_bytes_ = bytes - std::min(for_peers, bytes - Solver::memory_bytes());
+    solver_bytes_ = bytes - std::min(for_peers, bytes - least_bytes);
     return;
   }
   const std::uint64_t reserved_bytes = bytes_to_reserve(job, most_share, call_bytes);

@@ -137,10 +137,10 @@ Runtime::Runtime(Settings settings, std::function<bool()> interrupted)
                                     .workers = given.expected_workers,
                                     .tls_connections = TlsBudget(given).connections});
       ledger_ = open_ledger(loop_, given);
-      worker_ = std::make_unique<Worker>(context_,
-                                         Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_,
-                                                       checkpoint_link_.seams(), &spin_gauge_},
-                                         hooks);
+      worker_ = std::make_unique<Worker>(
+          context_,
+          Worker::Seams{*network_, *disk_, *ledger_, *shared_memory_, checkpoint_link_.seams()},
+          hooks);
       recorder_->watch(*worker_);
     });
     report_lease_holder(worker_->process());

@@ -13,7 +13,6 @@
 #include "io/loop.h"
 #include "monitoring/recorder/recorder.h"
 #include "platform/loop/real_loop.h"
-#include "platform/loop/spin_gauge.h"
 
 namespace epocharray {
 
@@ -238,7 +237,6 @@ class Runtime {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Ledger> ledger_;
   CheckpointLink checkpoint_link_{loop_, context_.settings};
-  SpinGauge spin_gauge_;
   std::unique_ptr<Worker> worker_;
   Scope calls_;
   std::mutex updating_;

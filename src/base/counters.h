@@ -53,8 +53,7 @@ namespace epocharray {
   X(connections_replaced) X(calls_resent) X(repeats_dropped) X(blocks_held_back)                  \
   X(replicas_abandoned) X(blocks_copied_for_moves) X(moves_recalled) X(late_writes_refused)       \
   /* Slow machines */                                                                             \
-  X(bytes_served_to_machines) X(links_timed) X(processors_timed) X(machines_found_slow)           \
-  X(slow_machines_removed) X(returns_refused)                                                     \
+  X(bytes_served_to_machines) X(machines_found_slow) X(slow_machines_removed)                     \
   /* Failure */                                                                                   \
   X(aborts) X(fenced) X(commits_learned_from_ledger) X(prepares_dropped) X(lease_waits)           \
   X(early_suspicions) X(false_alarms) X(leases_lengthened)                                        \

@@ -5,9 +5,9 @@ ea_library(membership
   DEPENDS ea_ledger_record)
 
 ea_library(health
-  SOURCES health/checkups.cc health/judge.cc health/scales.cc health/timed_transfer.cc
-          health/ward.cc
-  DEPENDS ea_ledger_record ea_store)
+  SOURCES health/checkups.cc health/debts.cc health/scales.cc health/slow_machines.cc
+          health/vitals.cc
+  DEPENDS ea_membership ea_store)
 ea_protobuf(ea_health health/health.proto)
 
 ea_library(ownership

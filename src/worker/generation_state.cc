@@ -15,7 +15,8 @@ namespace epocharray {
 GenerationState::GenerationState(Context& context, Network& network, LedgerClient& ledger,
                                  DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                                  DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                                 Patience& patience, health::Ward& ward, Observer observer)
+                                 Patience& patience, health::SlowMachines& slow_machines,
+                                 Observer observer)
     : context_(context),
       ledger_(ledger),
       durable_state_(durable_state),
@@ -45,8 +46,10 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
       confirmation_(context, peers_, rounds_, durable_state.store(), ledger.record()),
       checkpoint_member_{context, peers_, durable_state, ledger, checkpoints},
       checkups_(
-          context, peers_, durable_state.store(), ward,
+          context, peers_, durable_state.store(), ledger, slow_machines,
           {.is_syncing = [this] { return is_syncing_; },
+           .waiting_calls = observer_.waiting_calls,
+           .heartbeat_times = [this] { return machine_watch_.take_heartbeat_times(); },
            .lacks_copies = [this] { return is_repairing() || fewest_copies() < 2; },
            .are_disks_equal = [this] { return layout_ && !layout_->room().has_small_disks(); }}),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {

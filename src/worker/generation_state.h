@@ -23,6 +23,7 @@ class GenerationState {
     /// Something that the accessors below report has changed.
     std::function<void()> changed;
     std::function<void(std::exception_ptr)> disk_failed;
+    std::function<int()> waiting_calls;  ///< As in Checkups::Questions.
     SyncObserver& sync_observer;
     std::function<uint64_t()> free_disk_bytes;  ///< As in Worker::Hooks.
     FailureLog& failures;
@@ -33,7 +34,7 @@ class GenerationState {
   GenerationState(Context& context, Network& network, LedgerClient& ledger,
                   DurableState& durable_state, Memory& memory, Scrubber& scrubber,
                   DownReplicas& down_replicas, checkpoint::Schedule& checkpoints,
-                  Patience& patience, health::Ward& ward, Observer observer);
+                  Patience& patience, health::SlowMachines& slow_machines, Observer observer);
   /// `confirmed` is the start time of a read of the ledger that showed this generation running.
   void start(Time confirmed);
 

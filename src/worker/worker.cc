@@ -80,7 +80,7 @@ Task<> Worker::live() {
 
 Task<bool> Worker::join() {
   Scope recovery([this](const std::exception_ptr& error) { stop_for(error); });
-  recovery.spawn(ward_.return_when_well(durable_state_->store()));
+  recovery.spawn(slow_machines_.end_own_leaves(seams_.network));
   co_return co_await admission_.join();
 }
 
@@ -131,10 +131,13 @@ Task<> Worker::open() {
 }
 
 Task<> Worker::serve_generation() {
-  GenerationState::Observer observer{
-      [this] { on_change(); }, [this](const std::exception_ptr& error) { stop_for(error); },
-      *hooks_.sync_observer,   hooks_.free_disk_bytes,
-      abort_state_.failures(), lacking_voter_};
+  GenerationState::Observer observer{[this] { on_change(); },
+                                     [this](const std::exception_ptr& error) { stop_for(error); },
+                                     [this] { return operations_; },
+                                     *hooks_.sync_observer,
+                                     hooks_.free_disk_bytes,
+                                     abort_state_.failures(),
+                                     lacking_voter_};
   // A disk that is at the last commit has prepared every commit so far, and each of those has
   // dropped its changed blocks from the cache. Otherwise any cached block may be stale.
   if (!durable_state_->has_last_commit(ledger_.record())) {
@@ -144,7 +147,7 @@ Task<> Worker::serve_generation() {
   patience_.note_members(ledger_.record());
   generation_state_ = std::make_unique<GenerationState>(
       context_, seams_.network, ledger_, *durable_state_, *memory_, *scrubber_, down_replicas_,
-      checkpoints_, patience_, ward_, observer);
+      checkpoints_, patience_, slow_machines_, observer);
   served_ = generation_state_->stamp().generation;
   const wire::Run run = run_after_commit(ledger_.record());
   generation_state_->start(admission_.confirmed_at());

@@ -117,7 +117,7 @@ class Worker {
     Ledger& ledger;
     SharedMemory& shared_memory;
     checkpoint::Seams checkpoints = {};
-    ProcessorGauge* processor = nullptr;
+    bool keeps_debts = true;  ///< As in health::SlowMachines.
   };
   struct Hooks {
     /// Sets the time, by the loop's clock, until which cache hits may be used without asking the
@@ -232,7 +232,7 @@ class Worker {
   /// As last read. Only the root's tells of the running generation's commits.
   const wire::LedgerRecord& ledger_record() const { return ledger_.record(); }
   checkpoint::Schedule& checkpoints() { return checkpoints_; }
-  const health::Ward& ward() const { return ward_; }
+  const health::SlowMachines& slow_machines() const { return slow_machines_; }
   /// Null between generations.
   const GenerationState* generation_state() const { return generation_state_.get(); }
 
@@ -277,7 +277,7 @@ class Worker {
   DownReplicas down_replicas_;
   Patience patience_{context_};
   checkpoint::Schedule checkpoints_{context_, seams_.checkpoints};
-  health::Ward ward_{context_, seams_.network, ledger_, seams_.processor};
+  health::SlowMachines slow_machines_{context_, ledger_, seams_.keeps_debts};
   std::optional<DurableState> durable_state_;
   std::optional<Memory> memory_;
   std::optional<Scrubber> scrubber_;

@@ -38,7 +38,7 @@ WorkerId MachineWatch::watcher_of(int machine, int turn) const {
 
 void MachineWatch::start() {
   const int machines = peers_.roster().machines();
-  if (!context_.settings.adapts_timeouts || machines < kMachinesToSpareOne) return;
+  if (machines < kMachinesToSpareOne) return;
   for (int machine = 0; machine < machines; ++machine) {
     for (int turn = 0; turn < watchers_per_machine(); ++turn) {
       if (watcher_of(machine, turn) == peers_.self())
@@ -58,7 +58,8 @@ Task<> MachineWatch::keep_watch() {
     co_await sleep(context_.loop, tick);
     patience_.note_delay(context_.loop.now() - due);
     for (Watched& watched : watched_) {
-      if (!watched.is_asked || !watched.has_answered) continue;
+      if (!context_.settings.adapts_timeouts || !watched.is_asked || !watched.has_answered)
+        continue;
       watched.silence += tick;
       // Asking before the limit opens the connections to the other watchers in good time.
       if (2 * watched.silence >= patience_.limit() && !watched.is_confirming)
@@ -79,10 +80,23 @@ Task<> MachineWatch::send_heartbeat(Watched& watched) {
       network_.call(peers_.roster().member(watched.worker).address, TrafficClass::control,
                     {.head = request.SerializeAsString()}, Buffer(), future.callback());
   const Network::Outcome outcome = co_await future.get();
-  if (watched.has_answered) patience_.note_delay(context_.loop.now() - asked);
+  if (watched.has_answered) {
+    patience_.note_delay(context_.loop.now() - asked);
+    ++watched.answers;
+    watched.time_of_answers += context_.loop.now() - asked;
+  }
   watched.has_answered = outcome.error.empty();
   watched.is_asked = false;
   watched.silence = {};
+}
+
+std::map<int, Duration> MachineWatch::take_heartbeat_times() {
+  std::map<int, Duration> times;
+  for (Watched& watched : watched_) {
+    if (const int answers = std::exchange(watched.answers, 0); answers > 0)
+      times[watched.machine] = std::exchange(watched.time_of_answers, {}) / answers;
+  }
+  return times;
 }
 
 Task<> MachineWatch::confirm_and_accuse(Watched& watched) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "cluster/membership/patience.h"
 #include "rpc/peers.h"
@@ -21,8 +22,10 @@ class MachineWatch {
   MachineWatch(Context& context, Network& network, Peers& peers, Patience& patience,
                std::function<bool()> can_spare_machine, Abort abort);
 
-  /// Does nothing if the user has chosen the failure timeout.
+  /// Nobody is given up early if the user has chosen the failure timeout.
   void start();
+  /// By watched machine, the mean time of the heartbeats that were answered since the last call.
+  std::map<int, Duration> take_heartbeat_times();
   void answer(Incoming confirm_silence) const;
 
  private:
@@ -35,6 +38,8 @@ class MachineWatch {
     /// Counted in ticks that this worker was awake for.
     Duration silence{};
     bool is_confirming = false;
+    int answers = 0;
+    Duration time_of_answers{};
   };
 
   int watchers_per_machine() const;

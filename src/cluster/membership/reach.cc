@@ -10,6 +10,12 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr int kTriesPerProbe = 8;
+/// Bursts of a megabyte show the bandwidth. Single probes follow, since TCP repairs most losses
+/// within a burst at once, and takes longer than the limit only for a last packet.
+constexpr int kBursts = 3;
+constexpr int kProbesPerBurst = 64;
+constexpr int kSingleProbes = 64;
+constexpr Duration kLongestTrip = milliseconds(200);
 
 /// Returns once `address` has answered. A try may fail although the link works, as when the other
 /// worker breaks its connections between two generations.
@@ -73,6 +79,24 @@ Task<std::set<std::string>> find_silent(Context& context, Network& network,
   // after the link has been repaired.
   if (!silent.empty()) network.reset();
   co_return silent;
+}
+
+Task<bool> is_link_fit(Loop& loop, Network& network, const wire::LedgerRecord& record) {
+  if (record.members().empty()) co_return false;
+  const std::string address =
+      record.members(static_cast<int>(loop.random() % record.members().size())).address();
+  // The first burst also connects, and opens the window.
+  for (int trip = 0; trip < kBursts + kSingleProbes; ++trip) {
+    const Duration limit = (trip == 0 ? 4 : 1) * kLongestTrip;
+    TaskGroup probes(loop);
+    for (int probe = 0; probe < (trip < kBursts ? kProbesPerBurst : 1); ++probe)
+      probes.spawn(probe_until_answered(loop, network, address, {}, limit));
+    const bool is_over = co_await probes.wait_for(limit);
+    if (is_over) continue;
+    network.reset();  // What is left of the burst would hold up the next call.
+    co_return false;
+  }
+  co_return true;
 }
 
 std::vector<uint64_t> processes_at(const std::set<std::string>& addresses,

@@ -18,6 +18,9 @@ Task<std::set<std::string>> find_silent_machines(Context& context, Network& netw
 /// The same for these addresses, which get `timeout` to answer.
 Task<std::set<std::string>> find_silent(Context& context, Network& network,
                                         std::set<std::string> addresses, Duration timeout);
+/// Whether the link to one of the record's members carries a few megabytes without a stall. It
+/// may break all connections too.
+Task<bool> is_link_fit(Loop& loop, Network& network, const wire::LedgerRecord& record);
 /// The processes of the record's members that listen at these addresses.
 std::vector<uint64_t> processes_at(const std::set<std::string>& addresses,
                                    const wire::LedgerRecord& record);

@@ -241,8 +241,8 @@ class HostLauncher final : LedgerAgent::Workers {
 
   bool are_running() const override { return supervisor_.is_in_working_generation(); }
   bool is_job_over() const override { return supervisor_.job_is_over(); }
-  bool is_host_sick() const override {
-    return supervisor_.monitor().is_sick(first_worker_.machine);
+  bool have_found_slow(const std::string& host) const override {
+    return supervisor_.monitor().is_sick(host);
   }
   bool have_seen_drain_of(const std::string& host) const override {
     return supervisor_.monitor().is_drained(host);

@@ -808,7 +808,8 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
       loop_, env_,
       Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts, known_hosts_,
                         options_.open_ports_command, self_, options_.adapts_timeouts},
-      [this] { return reading_.has_value(); }, [this] { return workers_.is_host_sick(); });
+      [this] { return reading_.has_value(); },
+      [this](const std::string& host) { return workers_.have_found_slow(host); });
 }
 
 void LedgerAgent::enter(State state) {

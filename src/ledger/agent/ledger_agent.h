@@ -43,8 +43,8 @@ class LedgerAgent {
     /// Whether some are in a generation that works. Its ledger is then the store's newest.
     virtual bool are_running() const = 0;
     virtual bool is_job_over() const = 0;
-    /// Whether the job has found this host much slower than the others.
-    virtual bool is_host_sick() const { return false; }
+    /// Whether the job has found that host much slower than the others.
+    virtual bool have_found_slow(const std::string& /*host*/) const { return false; }
     /// Whether they know that host to be drained for good.
     virtual bool have_seen_drain_of(const std::string& /*host*/) const { return false; }
     /// Returns once none is left. They may start again after the next `wait_until_ready`.

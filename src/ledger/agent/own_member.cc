@@ -18,7 +18,7 @@ constexpr Duration kHangTimeout = 20s;
 }  // namespace
 
 OwnMember::OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-                     std::function<bool()> ledger_answers, std::function<bool()> is_host_sick)
+                     std::function<bool()> ledger_answers, IsSlow is_slow)
     : loop_(loop),
       env_(env),
       setup_(setup),
@@ -26,7 +26,7 @@ OwnMember::OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
       ledger_answers_(std::move(ledger_answers)) {
   scope_.spawn(watch_forever());
   scope_.spawn(compare_forever());
-  scope_.spawn(resign_while_sick(std::move(is_host_sick)));
+  scope_.spawn(resign_while_slow(std::move(is_slow)));
 }
 
 MemberState OwnMember::state() const {
@@ -69,12 +69,13 @@ void OwnMember::note_probe(const std::optional<EtcdApi::Probe>& probe) {
 }
 
 /// Every read and write of the ledger waits for its leader, but not for any one follower. So the
-/// member of a sick host keeps its vote.
-Task<> OwnMember::resign_while_sick(std::function<bool()> is_host_sick) {
+/// member of a slow host keeps its vote.
+Task<> OwnMember::resign_while_slow(IsSlow is_slow) {
   while (true) {
     co_await sleep(loop_, kProbePeriod);
-    if (!controller_ || !is_host_sick()) continue;
-    const std::vector<EtcdMember> others = other_voters(self_.binding.members, self_.host);
+    if (!controller_ || !is_slow(self_.host)) continue;
+    std::vector<EtcdMember> others = other_voters(self_.binding.members, self_.host);
+    std::erase_if(others, [&](const EtcdMember& other) { return is_slow(other.host); });
     if (others.empty()) continue;
     try {
       const uint64_t successor = others[loop_.random() % others.size()].id;

@@ -9,9 +9,11 @@ namespace epocharray {
 /// Works in the background from construction on, for one ledger. Use it on the loop.
 class OwnMember {
  public:
+  using IsSlow = std::function<bool(const std::string& host)>;
+
   /// `ledger_answers` says whether the launcher's last call to any member has succeeded.
   OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-            std::function<bool()> ledger_answers, std::function<bool()> is_host_sick);
+            std::function<bool()> ledger_answers, IsSlow is_slow);
 
   MemberState state() const;
 
@@ -19,7 +21,7 @@ class OwnMember {
   Task<> watch_forever();
   void note_probe(const std::optional<EtcdApi::Probe>& probe);
   Task<> compare_forever();
-  Task<> resign_while_sick(std::function<bool()> is_host_sick);
+  Task<> resign_while_slow(IsSlow is_slow);
   Task<> compare();
   Task<> check_checksums();
   Task<bool> speaks_for_a_quorum(std::string host, LedgerBinding binding);

@@ -53,13 +53,18 @@ bool keep_their_copies(const Members& members, const wire::LedgerRecord& record,
 }
 
 /// One machine may always go. A further one must wait for a commit, which shows that the copies of
-/// the last were rebuilt, and must leave three quarters of the job.
+/// the last were rebuilt, and must leave three quarters of the job. A machine whose leave has
+/// ended is still away until the next commit admits it.
 bool are_too_many_out(const wire::LedgerRecord& record, const Settings& settings) {
-  const auto staying = static_cast<uint32_t>(machines_of_members(record).size()) - 1;
+  const MachineList members = machines_of_members(record);
+  const auto staying = static_cast<uint32_t>(members.size()) - 1;
   return drain_awaits_commit(record) ||
          std::ranges::any_of(record.sick_leaves(), [&](const wire::SickLeave& leave) {
-           return leave.is_out() && (leave.epoch() == record.commit_epoch() ||
-                                     4 * staying < 3 * expected_machines(record, settings));
+           const bool is_away =
+               std::ranges::count(members, leave.sickness().machine(), &wire::Machine::name) == 0;
+           return (leave.is_out() && leave.epoch() == record.commit_epoch()) ||
+                  ((leave.is_out() || is_away) &&
+                   4 * staying < 3 * expected_machines(record, settings));
          });
 }
 
@@ -101,7 +106,7 @@ std::string describe(const wire::Sickness& sickness) {
 }
 
 std::string describe_leave(const wire::Sickness& sickness) {
-  return describe(sickness) + "; the job goes on without it until it is fast again";
+  return describe(sickness) + "; the job goes on without it, and tries it again later";
 }
 
 const wire::SickLeave* find_sick_leave(const wire::LedgerRecord& record, std::string_view machine) {

@@ -23,15 +23,15 @@ constexpr uint32_t kLeastHotRequests = 2;
 /// The kernel counts in ticks of 10 ms, so quick syncs leave their usage to a later one.
 constexpr Duration kLeastUsagePeriod = 50ms;
 
-std::vector<monitoring::SickMachine> sick_machines_in(const health::Ward& ward) {
+std::vector<monitoring::SickMachine> sick_machines_in(const health::SlowMachines& slow_machines) {
+  using Known = health::SlowMachines::State;
   using State = monitoring::SickMachine::State;
   std::vector<monitoring::SickMachine> machines;
-  for (const auto& [name, patient] : ward.patients()) {
-    const State state = patient.state == health::Ward::State::relieved ? State::relieved
-                        : patient.state == health::Ward::State::out    ? State::out
-                                                                       : State::recovered;
-    machines.push_back(
-        {name, name_of(patient.sickness.part()), patient.sickness.slowdown(), state});
+  for (const auto& [name, slow] : slow_machines.all()) {
+    const State state = slow.state == Known::relieved ? State::relieved
+                        : slow.state == Known::out    ? State::out
+                                                      : State::recovered;
+    machines.push_back({name, name_of(slow.sickness.part()), slow.sickness.slowdown(), state});
   }
   return machines;
 }
@@ -381,7 +381,7 @@ monitoring::Update Recorder::take_update() {
   const bool is_blocked = generation_state != nullptr && !generation_state->obstacle().empty();
   state.is_count_stale = state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure();
   state.traffic = traffic();
-  state.sick_machines = sick_machines_in(worker_->ward());
+  state.sick_machines = sick_machines_in(worker_->slow_machines());
   state.drained_machines = drained_for_good(worker_->ledger_record());
   state.counters = counters();
   state.run.fraction_done = pace_.fraction_done();

@@ -35,7 +35,7 @@ struct RunProgress {
   double seconds_left = -1;  ///< Negative until there is an estimate.
 };
 
-/// A machine that has been much slower than the others (cluster/health/judge.h).
+/// A machine that has been much slower than the others (cluster/health/slow_machines.h).
 struct SickMachine {
   enum class State { relieved, out, recovered };
 

@@ -56,27 +56,6 @@ Task<bool> ReadBack::page_comes_back() {
   co_return co_await is_readable(slot, checksum(page.span()));
 }
 
-Task<> ReadBack::write_and_sync(uint64_t bytes, uint32_t block_bytes) {
-  const Buffer piece = page_buffer(std::min<uint64_t>(round_up_to_page(bytes), block_bytes));
-  // A disk may skip zeros, or compress them.
-  for (size_t at = 0; at < piece.size(); at += sizeof(uint64_t)) {
-    const uint64_t noise = loop_.random();
-    std::memcpy(piece.data() + at, &noise, sizeof noise);
-  }
-  std::vector<Slot> taken;
-  const Finally free_slots([&] {
-    for (const Slot slot : taken) slots_.free(slot);
-  });
-  TaskGroup writes(loop_);
-  while (taken.size() * piece.size() < bytes) {
-    const Slot slot = co_await slots_.take(piece.size());
-    taken.push_back(slot);
-  }
-  for (const Slot slot : taken) writes.spawn(write(slot, piece));
-  co_await writes.wait();
-  co_await disk_.sync(kBlocksFile);
-}
-
 Task<> ReadBack::write(Slot slot, Buffer bytes) {
   const DiskRequest request{DiskRequest::Kind::write, kBlocksFile, slot.offset(), 0, bytes};
   auto unpin = slots_.pin(slot);

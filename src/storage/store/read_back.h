@@ -18,8 +18,6 @@ class ReadBack {
   /// Runs `test_disk` in the background, unless a test is running already.
   void start_test();
   void cancel_test() { background_.clear(); }
-  /// Writes to free slots, which are free again afterwards. Throws OutOfDisk.
-  Task<> write_and_sync(uint64_t bytes, uint32_t block_bytes);
 
   /// Whether the disk returns the encoded block that was written to the slot.
   Task<bool> is_readable(Slot slot, uint32_t encoded_checksum);

@@ -83,9 +83,6 @@ class ShadowStore final : public Store {
   void checkpoint(std::string snapshot) override;
   Task<> replace_snapshot(std::string snapshot, std::string prepared_delta) override;
   DiskMeter& disk_meter() override { return disk_.meter(); }
-  Task<> write_for_test(uint64_t bytes) override {
-    return read_back_.write_and_sync(bytes, block_bytes());
-  }
   Task<> close() override;
 
  private:

@@ -239,8 +239,6 @@ class Store {
   virtual Task<> give_back_space() = 0;
 
   virtual DiskMeter& disk_meter() = 0;
-  /// For timing the disk: writes at least so many bytes to free space, and syncs them.
-  virtual Task<> write_for_test(uint64_t bytes) = 0;
 
   struct ManifestCheck {
     uint64_t bytes_read = 0;

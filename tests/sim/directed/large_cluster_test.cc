@@ -25,23 +25,21 @@ Task<> write_step(uint64_t extents, Client& client) {
 }
 
 void play(size_t machines) {
-  std::optional<Script> job;
   const Body step = [&](Client& client) -> Task<> {
-    const auto node = std::ranges::find(job->cluster.nodes, client.name(), &Node::name);
-    co_await sleep(client.loop(), 2s * std::lround(1 / node->machine.processor_rate));
+    co_await sleep(client.loop(), client.name() == "m7/0" && client.phases_passed() > 0 ? 20s : 2s);
     co_await write_step(machines, client);
   };
   std::vector<Body> bodies(kSteps, step);
   bodies.emplace_back(do_nothing);
-  Script& script = job.emplace(Scenario{.machines = std::vector<int>(machines, 1),
-                                        .disk_bytes = kQuotaBytes + kManifestBytes,
-                                        .failure_timeout = 5s,
-                                        .network_latency = 1ms,
-                                        .needs_quorums = true},
-                               std::move(bodies));
+  Script script(Scenario{.machines = std::vector<int>(machines, 1),
+                         .disk_bytes = kQuotaBytes + kManifestBytes,
+                         .failure_timeout = 5s,
+                         .network_latency = 1ms,
+                         .needs_quorums = true},
+                std::move(bodies));
   script.run_to_epoch(1);
   script.faults.narrow_link(script.machine(0), 10'000, kForEver);
-  script.machine(7).processor_rate = 0.1;
+  script.faults.starve(script.machine(7), 100ms, 0.1, [] { return true; });
   script.machine(13).nodes.front()->disk.faults.max_latency = 300ms;
   Random random(1);
   for (uint64_t epoch = 2; epoch < kSteps && !testing::Test::HasFailure(); ++epoch) {
@@ -49,8 +47,12 @@ void play(size_t machines) {
     script.faults.pause(script.machine(20 + random.below(machines - 20)).nodes, 500ms);
     if (epoch % 4 == 0) script.faults.destroy(script.machine(epoch));
   }
-  for (const char* sick : {"m0", "m7"})
-    EXPECT_NE(find_sick_leave(script.cluster.oracle.ledger(), sick), nullptr) << sick;
+  // The slow processor is tried again now and then.
+  const wire::LedgerRecord& record = script.cluster.oracle.ledger();
+  EXPECT_NE(find_sick_leave(record, "m0"), nullptr);
+  EXPECT_TRUE(std::ranges::any_of(record.sick_leaves(), [](const wire::SickLeave& leave) {
+    return leave.sickness().machine() == "m7";
+  }));
   EXPECT_GT(script.finish()["extents_repaired"], 0);
   EXPECT_FALSE(script.was_told(ErrorKind::out_of_disk));
 }

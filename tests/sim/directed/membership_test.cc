@@ -405,7 +405,8 @@ TEST(Membership, MachinesWithSlowDisksAreProbedButNotSuspected) {
     Script script(scenario, {create_and_fill, read_all, do_nothing});
     script.run_to_epoch(1);
     script.cluster.fabric.on_request = [&](const std::string& head, MachineId) {
-      probes += wire::parse<wire::Request>(head).has_probe();
+      const auto request = wire::parse<wire::Request>(head);
+      probes += request.has_probe() && request.payload_checksum() != 0;  // Not a heartbeat.
     };
     for (Machine& machine : script.cluster.machines) {
       Duration& latency = machine.nodes[0]->disk.faults.max_latency;

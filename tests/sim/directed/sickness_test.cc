@@ -23,7 +23,6 @@ class Sickness : public testing::TestWithParam<uint64_t> {
     script_.emplace(Scenario{.seed = GetParam(),
                              .machines = std::move(machines),
                              .failure_timeout = 5s,
-                             .network_latency = network_latency_,
                              .needs_quorums = true},
                     std::move(bodies));
     script_->run_to_epoch(2);
@@ -35,9 +34,14 @@ class Sickness : public testing::TestWithParam<uint64_t> {
       throw OutOfDisk("too few machines");
     }
     const auto node = std::ranges::find(script_->cluster.nodes, client.name(), &Node::name);
-    const double work = &node->machine == overworked_ ? 10 : 1;
-    co_await sleep(client.loop(), 2s * std::lround(work / node->machine.processor_rate));
+    const bool takes_long = &node->machine == overworked_ || starved_.contains(&node->machine);
+    co_await sleep(client.loop(), takes_long ? 20s : 2s);
     co_await rewrite(client);
+  }
+
+  void starve(Machine& machine) {
+    starved_.insert(&machine);
+    script_->faults.starve(machine, 100ms, 0.1, [&] { return starved_.contains(&machine); });
   }
 
   /// It is the root's in some runs.
@@ -59,25 +63,26 @@ class Sickness : public testing::TestWithParam<uint64_t> {
   }
 
   void expect_return_only_after(const std::function<void()>& cure) {
-    script_->cluster.world.run_until([&] { return is_member(victim()); }, 16s);
+    const uint64_t epoch = record().commit_epoch();
+    script_->cluster.world.run_until([&] { return is_member(victim()); }, 55s);
     EXPECT_FALSE(is_member(victim()));
+    EXPECT_GE(record().commit_epoch() - epoch, 22) << "the job lacks its pace";
     cure();
     script_->cluster.world.run_until([&] { return is_member(victim()); }, 15s);
     EXPECT_TRUE(is_member(victim()));
     auto counts = script_->finish();
     EXPECT_EQ(record().sick_leaves(0).times(), 1);
-    EXPECT_GT(counts["returns_refused"], 0);
     EXPECT_EQ(counts["generations_blocked"], 0);
   }
 
   std::optional<Script> script_;
-  Duration network_latency_ = Scenario().network_latency;
   const Machine* overworked_ = nullptr;
+  std::set<const Machine*> starved_;
   int machines_for_room_ = 0;
   std::set<Generation> full_in_;
 };
 
-constexpr size_t kPhasesToReturn = 22;
+constexpr size_t kPhasesToReturn = 45;
 
 TEST_P(Sickness, AMachineThatLosesPacketsIsOutUntilThatEnds) {
   start({1, 1, 2, 1, 1}, kPhasesToReturn);
@@ -94,13 +99,23 @@ TEST_P(Sickness, OneOfThreeMachinesWithANarrowLinkIsOutThoughNothingCommits) {
   expect_return_only_after([&] { script_->faults.narrow_link(victim(), 0, kForEver); });
 }
 
-TEST_P(Sickness, ALinkWithQuickRoundTripsButLittleBandwidthStaysOut) {
-  network_latency_ = 50us;  // Sound links then carry some 2 GB/s.
+TEST_P(Sickness, ALinkThatIsStillNarrowGetsNoTrial) {
   start({1, 1, 1}, kPhasesToReturn);
   script_->faults.narrow_link(victim(), kNarrowBytesPerS, kForEver);
   expect_taken_out(wire::Sickness::LINK);
-  script_->faults.narrow_link(victim(), 50'000'000, kForEver);
+  script_->faults.narrow_link(victim(), 4'000'000, kForEver);
   expect_return_only_after([&] { script_->faults.narrow_link(victim(), 0, kForEver); });
+}
+
+TEST_P(Sickness, AMachineThatFailsItsTrialStaysOutForTwiceAsLong) {
+  start({1, 1, 1}, 2 * kPhasesToReturn);
+  starve(victim());
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  script_->run_until([&] { return is_member(victim()); });
+  expect_taken_out(wire::Sickness::PROCESSOR);
+  script_->cluster.world.run_until([&] { return is_member(victim()); }, 115s);
+  EXPECT_FALSE(is_member(victim()));
+  script_->finish();
 }
 
 TEST_P(Sickness, AMachineWithASlowDiskIsOutUntilThatEnds) {
@@ -112,17 +127,16 @@ TEST_P(Sickness, AMachineWithASlowDiskIsOutUntilThatEnds) {
 
 TEST_P(Sickness, AMachineWithASlowProcessorIsOutUntilThatEnds) {
   start({1, 1, 2, 1, 1}, kPhasesToReturn);
-  victim().processor_rate = 0.1;
+  starve(victim());
   expect_taken_out(wire::Sickness::PROCESSOR);
-  expect_return_only_after([&] { victim().processor_rate = 1; });
+  expect_return_only_after([&] { starved_.clear(); });
 }
 
 TEST_P(Sickness, AMachineWithMoreWorkAndHalfTheSpeedStays) {
   start({1, 1, 2, 1, 1}, 10);
   overworked_ = &victim();
-  victim().processor_rate = 0.5;
+  script_->faults.starve(victim(), 10ms, 0.5, [] { return true; });
   auto counts = script_->finish();
-  EXPECT_GT(counts["processors_timed"], 0);
   EXPECT_EQ(counts["machines_found_slow"], 0);
   EXPECT_THAT(script_->errors, IsEmpty());
 }
@@ -137,14 +151,16 @@ TEST_P(Sickness, IfAllAreSlowNoneIs) {
   EXPECT_THAT(script_->errors, IsEmpty());
 }
 
-TEST_P(Sickness, OfTwoAmongFiveOnlyOneGoes) {
+TEST_P(Sickness, OfTwoAmongFiveOnlyOneIsOutAtATime) {
   start({1, 1, 1, 1, 1}, 12);
-  victim().processor_rate = 0.1;
+  starve(victim());
   expect_taken_out(wire::Sickness::PROCESSOR);
-  script_->machine(3).processor_rate = 0.1;
-  auto counts = script_->finish();
-  EXPECT_EQ(counts["machines_found_slow"], 2);
-  EXPECT_EQ(record().sick_leaves_size(), 1);
+  starve(script_->machine(3));
+  script_->run_until([&] { return record().members_size() < 4; });
+  EXPECT_EQ(record().state(), wire::LedgerRecord::ENDED);
+  for (const wire::SickLeave& leave : record().sick_leaves())
+    EXPECT_THAT(leave.sickness().machine(), testing::AnyOf(name_of(victim()), "m3"));
+  EXPECT_GE(script_->finish()["machines_found_slow"], 2);  // Each root counts.
 }
 
 TEST_P(Sickness, AMachineStaysWhileOthersAreRebuiltFromItsCopies) {
@@ -168,7 +184,7 @@ TEST_P(Sickness, AMachineStaysIfAnotherIsLostAsItGoes) {
 
 TEST_P(Sickness, AMachineThatIsOutIsTakenBackIfOnlyOneOtherIsLeft) {
   start({1, 1, 1}, 12);
-  victim().processor_rate = 0.1;
+  starve(victim());
   expect_taken_out(wire::Sickness::PROCESSOR);
   script_->run_to_epoch(record().commit_epoch() + 1);
   script_->faults.destroy(script_->machine((GetParam() + 1) % 3));
@@ -178,7 +194,7 @@ TEST_P(Sickness, AMachineThatIsOutIsTakenBackIfOnlyOneOtherIsLeft) {
 
 TEST_P(Sickness, TheAttemptAfterAFullDiskHasTheMachineThatWasOut) {
   start({1, 1, 1, 1}, 14);
-  victim().processor_rate = 0.1;
+  starve(victim());
   expect_taken_out(wire::Sickness::PROCESSOR);
   script_->run_to_epoch(record().commit_epoch() + 1);
   machines_for_room_ = 4;
@@ -191,23 +207,21 @@ TEST_P(Sickness, TheAttemptAfterAFullDiskHasTheMachineThatWasOut) {
 TEST(SicknessAndGrowth, AMachineIsTakenBackWhileTheOthersStillHaveRoom) {
   constexpr uint64_t kPhases = 30;
   const uint64_t growth_bytes = 2 * kExtentBytes;
-  std::optional<Script> job;
   const Body append = [&](Client& client) -> Task<> {
     const uint64_t phase = client.phases_passed();
     if (phase == 0) co_await create(client, kPhases * growth_bytes);
-    const auto node = std::ranges::find(job->cluster.nodes, client.name(), &Node::name);
-    co_await sleep(client.loop(), 2s * std::lround(1 / node->machine.processor_rate));
+    co_await sleep(client.loop(), client.name() == "m2/0" && phase >= 2 ? 20s : 2s);
     const Range range{phase * growth_bytes, (phase + 1) * growth_bytes};
     if (std::cmp_equal(client.rank_info().rank, phase % client.rank_info().size))
       co_await client.put(kArray, range);
   };
-  Script& script = job.emplace(Scenario{.machines = {1, 1, 1},
-                                        .disk_bytes = kPhases * growth_bytes,
-                                        .failure_timeout = 5s,
-                                        .needs_quorums = true},
-                               std::vector<Body>(kPhases, append));
+  Script script(Scenario{.machines = {1, 1, 1},
+                         .disk_bytes = kPhases * growth_bytes,
+                         .failure_timeout = 5s,
+                         .needs_quorums = true},
+                std::vector<Body>(kPhases, append));
   script.run_to_epoch(2);
-  script.machine(2).processor_rate = 0.1;
+  script.faults.starve(script.machine(2), 100ms, 0.1, [] { return true; });
   script.run_to_epoch(kPhases / 2);
   EXPECT_NE(find_sick_leave(script.cluster.oracle.ledger(), "m2"), nullptr);
   script.run_until(

@@ -101,9 +101,7 @@ void Process::start() {
                                 pooled_ledger_ ? static_cast<Ledger&>(*pooled_ledger_) : ledger_,
                                 shared_memory_,
                                 {.folder = checkpoints_.get(), .tell = count_news},
-                                cluster_.scenario.keeps_sick_machines
-                                    ? nullptr
-                                    : &processor_.emplace(node_.machine.processor_rate)},
+                                !cluster_.scenario.keeps_sick_machines},
                   hooks);
   client_.emplace(context, *worker_, hits_until_, cluster_.oracle, cluster_.report);
   scope_.spawn(run_program());

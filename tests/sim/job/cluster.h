@@ -19,16 +19,6 @@ struct Node;
 /// What every worker runs, from its first line. The process exits when it returns.
 using Program = std::function<Task<>(Client&)>;
 
-class SimProcessor final : public ProcessorGauge {
- public:
-  explicit SimProcessor(const double& rate) : rate_(rate) {}
-  void start(Duration /*length*/) override {}
-  double rate() const override { return rate_; }
-
- private:
-  const double& rate_;
-};
-
 /// One life of a worker: the real Worker on simulated seams, and its program.
 class Process {
  public:
@@ -58,7 +48,6 @@ class Process {
   std::unique_ptr<Disk> disk_;
   SimSharedMemory shared_memory_;
   std::unique_ptr<SharedFolder> checkpoints_;
-  std::optional<SimProcessor> processor_;
   Time hits_until_{};
   std::optional<Worker> worker_;
   std::optional<Client> client_;
@@ -89,8 +78,6 @@ struct Machine {
   bool is_crippled = false;
   bool has_rot = false;
   bool has_rotten_manifest = false;
-  /// What a test of its processor shows. A program must take longer by itself.
-  double processor_rate = 1;
   std::vector<Node*> nodes;
   std::weak_ptr<SimPool> pool;
 };

@@ -235,7 +235,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"short_pause", slowness, pause_machine},
       {"delay", slowness, delay},
       {"slow_disk", slowness, slow_disk},
-      {.name = "crawling_connections", .of = slowness, .strike = crawl, .lasts = true},
+      {"crawling_connections", slowness, crawl},
       {"stalled_connections", slowness, stall},
       {"held_writes", slowness, hold_writes},
       {"crash", outage, crash, kMayStay},

@@ -31,8 +31,6 @@ struct FaultKind {
   bool may_stay = false;
   /// For a `ledger_loss`: how many machines the reopenings must do without.
   int machines_lost = 0;
-  /// It is never undone, whatever its duration. The job has to get rid of it.
-  bool lasts = false;
 };
 
 /// All that the nemesis can draw from. The first is a slowness, and so is always allowed.

@@ -186,6 +186,13 @@ void Faults::pause(std::span<Node* const> nodes, Duration duration) {
   }
 }
 
+void Faults::starve(Machine& machine, Duration turn, double part,
+                    const std::function<bool()>& goes_on) {
+  if (!goes_on() || cluster_.is_finished()) return;
+  pause(machine.nodes, std::chrono::round<Duration>(turn * (1 - part)));
+  cluster_.world.schedule(turn, [=, this, &machine] { starve(machine, turn, part, goes_on); });
+}
+
 void Faults::abort_from_program(Node& node) {
   if (Process* process = node.process.get()) {
     process->loop.post({}, [process] {

@@ -55,6 +55,9 @@ class Faults {
   bool is_reopening_twice() const { return is_reopening_twice_; }
 
   void pause(std::span<Node* const> nodes, Duration duration);
+  /// The machine's workers run for only a part of each `turn`, as under a hypervisor or a quota,
+  /// while `goes_on` is true.
+  void starve(Machine& machine, Duration turn, double part, const std::function<bool()>& goes_on);
   void abort_from_program(Node& node);
 
   /// Loses what any of `from` sends to any of `to`. Either may hold kLedgerMachine.

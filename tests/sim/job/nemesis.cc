@@ -125,7 +125,7 @@ void Nemesis::inflict(const Kind& kind, Machine& victim) {
     const bool shares_rack = !victim.rack.empty() && machine.rack == victim.rack;
     if (&machine != &victim && !(shares_rack && is_rack_loss(kind))) continue;
     struck_.insert(machine.id);
-    time_struck_[machine.id] += kind.lasts ? kForEver : blow.duration;
+    time_struck_[machine.id] += blow.duration;
   }
   has_struck_widely_ |= kind.of == Kind::joint_outage || kind.of == Kind::ledger_loss;
   inflicted_rot_ |= kind.of == Kind::rot;

@@ -9,3 +9,7 @@ To skip the move takes a shift of two syncs, which was not seen, so that cause i
 
 **`test_promises_hold_under_faults[plain-loop]`**, a third, once found that no run of cache hits had lasted through its pause. The client noted "hitting", upon which the driver pauses it, before it took a lock and made the run's first read.
 A pause in that lock or read was not timed, and if the read then threw, the run was not recorded at all. With a sleep of 0.5 s at that place the test fails in that way. The client now makes the note inside the run, and passes with the same sleep. The test's checks are unchanged.
+
+**`test_a_folder_that_is_left_from_another_name_is_not_believed`**, a fourth, once waited for a host whose launcher had not renamed its folder. It leaves a folder alone while that is locked.
+The tests' `crash` returned when no process was listed in the host's namespace, but a process leaves that list with its first thread, and its locks go with the last, which may be in an fsync.
+That cause is inferred: the failure came at a load of 90, and was not repeated. `crash` now waits for the last thread.

@@ -4,6 +4,7 @@ import json
 import os
 import pathlib
 import secrets
+import select
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,20 @@ from collections.abc import Iterator
 from harness import TEST_PROGRAMS, program_of, send
 
 ETCD_CLIENT_PORT = 14701
+
+
+def kill_all(pids):
+    """Returns when their last threads have ended, which hold their locks till then."""
+    with contextlib.ExitStack() as closing:
+        handles = []
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                handles.append(closing.enter_context(open(os.pidfd_open(pid), "rb")))
+            send(pid, signal.SIGKILL)
+        for handle in handles:
+            end = select.poll()
+            end.register(handle, select.POLLIN)
+            end.poll()
 
 
 def _ip(*arguments, script=None):
@@ -109,11 +124,8 @@ class Hosts:
 
     def crash(self, *hosts):
         """Kills everything on them at once, and returns when nothing is left."""
-        for host in hosts:
-            self.signal(host, signal.SIGKILL)
-        for host in hosts:
-            while self.pids(host):
-                self.signal(host, signal.SIGKILL)
+        while pids := [pid for host in hosts for pid in self.pids(host)]:
+            kill_all(pids)
 
     def destroy(self, host):
         """A crash that takes the disk too."""

@@ -14,6 +14,8 @@ struct Softening {
   int kind;        ///< The kind of the targets.
   /// The length for a pair with a source of each kind.
   std::array<double, Settings::kMostLengths> with_kind;
+  /// Multipoles are taken as Newtonian while the square of softening / r is below this.
+  float newtonian = 0;
 
   double own() const { return with_kind[kind]; }
   double with(const Cell& source) const { return with_kind[source.kind]; }

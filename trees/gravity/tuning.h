@@ -58,7 +58,8 @@ inline constexpr float kRepeatsShare = 0.4f;
 /// The share of the squared softening that does not count as distance in that estimate.
 inline constexpr float kSofteningDiscount = 0.95f;
 /// Multipoles are taken as Newtonian while the square of softening / r is below this.
-inline constexpr float kNewtonian = 1e-6f;
+/// They then err by about a quarter of it.
+inline float newtonian_for(float tolerance) { return std::max(1e-6f, 0.2f * tolerance); }
 /// Errors are larger near the joints of the spline. The tolerance of cells smaller than its reach
 /// is multiplied by this.
 inline constexpr float kSplineShare = 0.25f;
@@ -103,7 +104,7 @@ inline constexpr float kOneSourceShare = 0.3f;
 /// A pair takes the processor's estimate of a square root as it is, if that errs by at most this
 /// share of the accuracy, and the pair pulls by at most kMostRoughPull of the acceleration. So a
 /// binary or a planet keeps all its digits. Below kLeastRoughPull, too many would be done twice.
-inline constexpr float kRoughRootShare = 0.125f;
+inline constexpr float kRoughRootShare = 0.25f;
 inline constexpr float kMostRoughPull = 0.5f;
 inline constexpr float kLeastRoughPull = 0.15f;
 /// A smaller set is summed mostly by pairs, whose error would show, and gains nothing from speed.

@@ -202,6 +202,7 @@ class Descent final : public Kernels {
   /// Returns by what factor the accelerations were overestimated, as an rms; or 0 if the call must
   /// be split.
   double run(Evaluation& evaluation) {
+    evaluation.softening.newtonian = tuning::newtonian_for(evaluation.tolerance);
     leaves_.clear();
     leaf_sources_.clear();
     leaf_solver_.forget_weak_points();

@@ -32,7 +32,7 @@ class Law {
   /// Whether multipoles need their traces at any of these inverse distances.
   EA_INLINE bool needs_traces(Register inverse) const {
     if constexpr (kForm != Form::plummer) return !kSpline;
-    return at_most(inverse * common_ * inverse, splat(tuning::kNewtonian)) != first_lanes(kWidth);
+    return at_most(inverse * common_ * inverse, splat(softening.newtonian)) != first_lanes(kWidth);
   }
 
   const Softening& softening;

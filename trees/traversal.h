@@ -41,7 +41,10 @@ concept HasBaseCase =
 ///
 /// A rule may also have:
 ///   double priority(query, source)  at a query leaf, sources with lower values go first;
-///   bool can_wait(query)           false keeps the query's pairs from being put off.
+///   bool can_wait(query)           false keeps the query's pairs from being put off;
+///   begin_leaf(query)              comes before a query leaf's first pair of its own;
+///   end_leaf(query)                follows its last, before any other leaf begins, unless one of
+///                                  its pairs was put off.
 template <class R>
 concept Rule = requires(R rule, std::uint32_t query, const Source& source) {
   { rule.score(query, source) } -> std::same_as<Verdict>;
@@ -50,6 +53,13 @@ concept Rule = requires(R rule, std::uint32_t query, const Source& source) {
 template <class R>
 concept Searches =
     requires(R rule, std::uint32_t query, const Source& source) { rule.priority(query, source); };
+
+/// Such a rule puts off no pairs above the query leaves.
+template <class R>
+concept FollowsLeaves = requires(R rule, std::uint32_t query) {
+  rule.begin_leaf(query);
+  rule.end_leaf(query);
+};
 
 /// Walks down the query tree, which is in memory, with the list of the sources that are still
 /// undecided. Only queries get results, so each result has one writer.
@@ -67,7 +77,9 @@ class Traversal {
     waiting_.clear();
     Source& root = sources_.start(reader);
     if (queries[0].points.empty() || root.node.points.empty()) return;
+    is_first_round_ = true;
     take_up({0, &root}, rule);
+    is_first_round_ = false;
     while (!waiting_.empty()) {
       resumed_.swap(waiting_);
       waiting_.clear();
@@ -132,6 +144,9 @@ class Traversal {
   template <class R>
   [[gnu::noinline]] void visit_leaf(std::uint32_t query, std::size_t first, R& rule) {
     const std::size_t first_waiting = waiting_.size();
+    if constexpr (FollowsLeaves<R>) {
+      if (is_first_round_) rule.begin_leaf(query);
+    }
     if constexpr (Searches<R>) {
       // Only the source with the best priority is moved to the front. That tightens a search's
       // bounds nearly as well as a full sort would.
@@ -146,6 +161,9 @@ class Traversal {
       for (std::size_t i = first; i < lists_.size(); ++i) descend(query, *lists_[i], rule);
     }
     request_from(first_waiting, rule);
+    if constexpr (FollowsLeaves<R>) {
+      if (is_first_round_ && waiting_.size() == first_waiting) rule.end_leaf(query);
+    }
   }
 
   /// Starts the fetches for the pairs that a query leaf has put off. A search delays them until
@@ -221,6 +239,7 @@ class Traversal {
   std::vector<Source*> lists_;  // One list for each query node on the path from the root.
   std::vector<Pair> waiting_;
   std::vector<Pair> resumed_;
+  bool is_first_round_ = false;
 };
 
 }  // namespace epocharray::trees

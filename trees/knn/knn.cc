@@ -80,13 +80,14 @@ void store_neighbourhoods(Job& job, Tree& tree, int k) {
   tree.neighbourhoods.reset();
   const auto results =
       fresh_array<Neighbourhood>(job, tree.name + ".neighbourhoods", tree.points.size());
-  find_neighbours(job, tree, tree, {.k = k}, [&](const Batch& batch, NeighbourSearch& found) {
-    std::vector<Neighbourhood> neighbourhoods(batch.points.size());
-    for (std::size_t i = 0; i < neighbourhoods.size(); ++i) {
-      neighbourhoods[i] = found.neighbourhood(i);
-    }
-    Phase::repeatable([&] { results.put(batch.first, neighbourhoods); });
-  });
+  find_neighbours(job, tree, tree, {.k = k, .keeps_lists = false},
+                  [&](const Batch& batch, NeighbourSearch& found) {
+                    std::vector<Neighbourhood> neighbourhoods(batch.points.size());
+                    for (std::size_t i = 0; i < neighbourhoods.size(); ++i) {
+                      neighbourhoods[i] = found.neighbourhood(i);
+                    }
+                    Phase::repeatable([&] { results.put(batch.first, neighbourhoods); });
+                  });
   tree.neighbourhoods = results;
 }
 

@@ -33,6 +33,8 @@ struct SearchSettings {
   /// The queries are points of the tree, and none is its own neighbour. Other points at the same
   /// position do count.
   bool exclude_self = true;
+  /// If false, only `neighbourhood` may be called. That saves memory and time.
+  bool keeps_lists = true;
 };
 
 /// Not thread-safe: keep one for each thread.

@@ -52,6 +52,9 @@ void expect_exact(MemoryTree& queries, MemoryTree& references, const SearchSetti
   for (const InstructionSet set : instruction_sets()) {
     const auto search = NeighbourSearch::make(settings, set);
     search->run(queries.nodes(), queries.points(), references);
+    const auto without_lists =
+        NeighbourSearch::make({settings.k, settings.exclude_self, false}, set);
+    without_lists->run(queries.nodes(), queries.points(), references);
     for (std::size_t i = 0; i < queries.points().size(); i += 7) {
       const auto found = search->neighbours(i);
       ASSERT_EQ(std::vector(found.begin(), found.end()),
@@ -59,6 +62,7 @@ void expect_exact(MemoryTree& queries, MemoryTree& references, const SearchSetti
           << "k " << settings.k << ", vectors of " << int(set) << " bits, point " << i;
       const Neighbourhood expected = neighbourhood_of(found);
       ASSERT_EQ(search->neighbourhood(i), expected);
+      ASSERT_EQ(without_lists->neighbourhood(i), expected);
     }
   }
 }
@@ -162,6 +166,18 @@ TEST(Neighbours, TheFirstPassDecidesNearlyAll) {
     EXPECT_LT(shortlist->undecided().size(), points.size() / 100);
     expect_as_in_float64(tree, 8);
   }
+}
+
+/// The leaves that have ended give their memory to the next, but those that wait keep theirs.
+TEST(Neighbours, SomeLeavesWaitWhileTheOthersEnd) {
+  struct MostlyCachedTree : MemoryTree {
+    using MemoryTree::MemoryTree;
+    bool has_contents(const Node& node) override {
+      return !node.is_leaf() || node.points.begin % 101 != 0;
+    }
+  };
+  MostlyCachedTree tree(make_shape("clustered", 40'000), {.leaf_points = 256});
+  expect_as_in_float64(tree, 8);
 }
 
 TEST(Neighbours, ScatteredQueriesReadOnlyTheLeavesAroundEach) {

@@ -3,6 +3,7 @@
 // Compiled once for each instruction set: include it after simd/target_begin.h.
 #pragma once
 
+#include "trees/simd/compress.h"
 #include "trees/simd/fold.h"
 #include "trees/simd/reals.h"
 
@@ -21,6 +22,13 @@ struct alignas(Floats) StoredFloats {
 };
 
 inline Floats splat(float value) { return value - Floats{}; }
+
+/// One lane of some vectors in memory, counted through all of them.
+inline float word_of(const Floats* vectors, std::size_t lane) {
+  float value;
+  __builtin_memcpy(&value, reinterpret_cast<const float*>(vectors) + lane, sizeof value);
+  return value;
+}
 
 // These use intrinsics, since the compiler would often emit a comparison and a blend.
 inline Floats lesser(Floats a, Floats b) {
@@ -56,7 +64,6 @@ inline Floats product_plus(Floats a, Floats b, Floats plus) {
   return a * b + plus;
 #endif
 }
-inline Floats less_product(Floats from, Floats a, Floats b) { return product_plus(-a, b, from); }
 inline Floats square_plus(Floats a, Floats plus) { return product_plus(a, a, plus); }
 
 /// Rounds two vectors of float64, and joins them.
@@ -81,18 +88,6 @@ inline std::uint32_t below(Floats a, Floats b) {
 #else
   const Bits bits = Bits(a < b) & Bits{1, 2, 4, 8};
   return bits[0] | bits[1] | bits[2] | bits[3];
-#endif
-}
-
-/// One bit for each lane whose highest bit is set.
-inline std::uint32_t signs_of(Bits bits) {
-#if EA_VECTOR_BITS == 512
-  return _mm512_movepi32_mask(__m512i(bits));
-#elif EA_VECTOR_BITS == 256
-  return _mm256_movemask_ps(Floats(bits));
-#else
-  const Bits signs = bits >> 31;
-  return signs[0] | signs[1] << 1 | signs[2] << 2 | signs[3] << 3;
 #endif
 }
 

@@ -15,19 +15,20 @@ struct ListShape {
   /// A list's length is a multiple of this. Two stretches of this length fit in the registers.
   static constexpr std::size_t kStretch = 5;
 
-  /// Queries that are few probably lie far apart, and then each has its own groups of sources.
+  /// Queries that are few probably lie far apart, and then each meets more points in vain.
   ListShape(const SearchSettings& settings, bool few_queries)
       : wanted(settings.k + settings.exclude_self),
         places((wanted / kStretch + 1) * kStretch),
-        groups(few_queries        ? 256
-               : settings.k <= 16 ? 64
-                                  : 128) {}
+        labels(std::clamp<std::size_t>(
+            std::bit_ceil((wanted + 1) * kWidth * (few_queries ? 12 : 3)), 256, 4096)),
+        seeds(1 + wanted * 2 / kGroupPoints) {}
 
-  std::uint32_t label_mask() const { return groups * kGroupPoints - 1; }
+  std::uint32_t label_mask() const { return labels - 1; }
 
   std::size_t wanted;    ///< The neighbours, and the query itself if it is among the sources.
   std::size_t places;    ///< At least one more than `wanted`, to detect near ties.
-  std::uint32_t groups;  ///< How many groups of sources a pack can tell apart.
+  std::uint32_t labels;  ///< How many source points a pack can tell apart.
+  std::size_t seeds;     ///< How many groups give a pack its first bounds.
 };
 
 class KeyPack {
@@ -35,75 +36,83 @@ class KeyPack {
   /// Beyond any distance that the search deals with.
   static constexpr float kEmpty = 0x1p120f;
 
-  /// Takes one vector of the group's points. The arrays have the sizes of `shape`.
-  KeyPack(const FloatGroup& group, std::size_t vector, const ListShape& shape, Floats* keys,
-          SourceLeaves::GroupNumber* groups)
-      : keys_(keys), groups_(groups) {
-    for (int axis = 0; axis < 3; ++axis) {
-      position_.at[axis].set(FloatGroup::vector(group.position[axis], vector));
-    }
-    std::fill_n(keys, shape.places, bound_);
+  /// Takes one vector of the group's points, of which the first `count` are queries. The arrays
+  /// have the sizes of `shape`.
+  KeyPack(const FloatGroup& group, std::size_t vector, std::size_t count, const ListShape& shape,
+          Floats* keys, SourceLeaves::PointNumber* labelled)
+      : keys_(keys), labelled_(labelled) {
+    for (int axis = 0; axis < 3; ++axis)
+      position_.at[axis] = FloatGroup::vector(group.position[axis], vector);
+    std::fill_n(keys, shape.places, splat(kEmpty));
+    bound_ = lane_numbers() < static_cast<int>(count) ? splat(kEmpty) : Floats{};
   }
 
   /// The queries as seen from the centre of their own leaf, or of a source leaf.
   struct View {
-    StoredFloats at[3];
-  };
-  const View& own_view() const { return position_; }
-  View view(const Triple& offset) const {
-    View view;
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) {
-      view.at[axis].set(position_.at[axis].get() + offset[axis]);
+    [[gnu::always_inline]] Floats squared_gaps(const FloatBox& box) const {
+      const auto gap = [&](int axis) {
+        return lesser(greater(at[axis], splat(box.low[axis])), splat(box.high[axis])) - at[axis];
+      };
+      const Floats x = gap(0);
+      return square_plus(gap(2), square_plus(gap(1), x * x));
     }
-    return view;
+
+    Floats at[3];
+  };
+  View view(const Triple& offset) const {
+    const auto& [x, y, z] = position_.at;
+    return {{x + offset[0], y + offset[1], z + offset[2]}};
   }
 
   /// For each lane, the squared distance at and beyond which no point can matter.
   Floats bound() const { return bound_; }
-  bool wants(const View& view, const FloatBox& box) const {
-    Floats sum{};
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) {
-      const Floats at = view.at[axis].get();
-      const Floats nearest = lesser(greater(at, splat(box.low[axis])), splat(box.high[axis]));
-      sum = square_plus(nearest - at, sum);
-    }
-    return below(sum, bound_) != 0;
-  }
-  /// The groups in which some lane may find a nearer point. Testing all groups before offering any
-  /// saves branch mispredictions.
-  GroupSet wanted(const View& view, const FloatBoxes& boxes, GroupSet groups) const {
-    GroupSet chosen = 0;
-    for (; groups != 0; groups &= groups - 1) {
-      const int group = std::countr_zero(groups);
-      chosen |= GroupSet{wants(view, boxes[group])} << group;
-    }
-    return chosen;
-  }
+  /// Whether a lane may find a nearer point in the box, as seen from the pack's own leaf.
+  bool wants(const FloatBox& box) const { return below(position_.squared_gaps(box), bound_) != 0; }
 
-  /// Offers a group of candidates. If any is of use, `keep()` must give the number of their copy.
-  void offer(const View& view, const FloatGroup& candidates, const ListShape& shape, auto keep) {
-    const std::uint32_t useful = within_bounds(view, candidates);
-    if (useful == 0) return;
-    const SourceLeaves::GroupNumber copy = keep();
-    if (copy == SourceLeaves::kNoCopy || used_groups_ == shape.groups) return give_up();
-    const std::uint32_t first_label = used_groups_ * kGroupPoints, mask = shape.label_mask();
-    groups_[used_groups_++] = copy;
-
-    const auto key_of = [&](std::uint32_t i) {
-      Floats sum = splat(kLeastKey);
-#pragma GCC unroll 3
-      for (int axis = 0; axis < 3; ++axis) {
-        sum = square_plus(view.at[axis].get() - candidates.position[axis][i], sum);
+  /// One bit for each point of a group that is within the bound of one of these lanes. They are
+  /// mostly one or two, so the points are in the lanes here.
+  [[gnu::always_inline]] std::uint32_t within_bounds(const View& view, std::uint32_t lanes,
+                                                     const FloatGroup& group) const {
+    Floats least[kVectorsPerGroup] = {};  // Of the squared distances, less the bounds.
+    do {
+      const int lane = __builtin_ctz(lanes);
+#pragma GCC unroll 4
+      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
+        const auto away = [&](int axis) {
+          return word_of(&view.at[axis], lane) - FloatGroup::vector(group.position[axis], i);
+        };
+        least[i] =
+            lesser(least[i], squared_length(away(0), away(1), away(2)) - word_of(&bound_, lane));
       }
-      return Floats((Bits(sum) & ~mask) | (first_label + i));
+    } while ((lanes &= lanes - 1) != 0);
+    std::uint32_t points = 0;
+    for (std::size_t i = 0; i < kVectorsPerGroup; ++i)
+      points |= below(least[i], Floats{}) << i * kWidth;
+    return points;
+  }
+
+  /// Gives all lanes some `points` of a group, whose copies start at `first`.
+  [[gnu::always_inline]] void offer(const View& view, const FloatGroup& group, std::uint32_t points,
+                                    SourceLeaves::PointNumber first, const ListShape& shape) {
+    if (used_labels_ + kGroupPoints > shape.labels) return give_up();
+    SourceLeaves::PointNumber* labelled = labelled_ + used_labels_;
+    Bits label = Bits{} + used_labels_;
+    used_labels_ += std::popcount(points);
+    const std::uint32_t kept = ~shape.label_mask();
+    const auto key_of = [&](std::size_t i) {
+      const auto away = [&](int axis) { return view.at[axis] - group.position[axis][i]; };
+      *labelled++ = first + i;
+      const Floats squared = squared_length(away(0), away(1), away(2));
+      return Floats((Bits(squared) & kept) | std::exchange(label, label + 1));
     };
     Floats pushed_off[kGroupPoints];
-    const auto pushed_key = [&](std::uint32_t i) { return pushed_off[i]; };
-    insert(0, shape, useful, key_of, pushed_off);
-    for (std::size_t place = kLongStretch; place < shape.places; place += kLongStretch) {
-      insert(place, shape, useful, pushed_key, pushed_off);
+    if (shape.places == kLongStretch) {
+      insert<kLongStretch>(keys_, points, key_of, nullptr);
+    } else {
+      const auto pushed_key = [&](std::size_t i) { return pushed_off[i]; };
+      insert(0, shape, points, key_of, pushed_off);
+      for (std::size_t place = kLongStretch; place < shape.places; place += kLongStretch)
+        insert(place, shape, points, pushed_key, pushed_off);
     }
     bound_ = lesser(bound_, lesser(keys_[shape.wanted], keys_[shape.wanted - 1] * kLookBeyond));
   }
@@ -129,8 +138,7 @@ class KeyPack {
     return load_points([&](std::size_t lane) {
       std::uint32_t key;
       std::memcpy(&key, keys + lane * sizeof key, sizeof key);
-      const std::size_t label = key & shape.label_mask();
-      return leaves.points_of(groups_[label / kGroupPoints]) + label % kGroupPoints;
+      return leaves.copy_of(labelled_[key & shape.label_mask()]);
     });
   }
 
@@ -142,58 +150,32 @@ class KeyPack {
 
   static constexpr std::size_t kLongStretch = 2 * ListShape::kStretch;
 
-  /// All candidates that are within some lane's bound, and rarely some more. Only a quarter
-  /// of the candidates are, so this test must be cheap: |q - c|^2 < bound is taken as
-  /// c^2 / 2 + (q^2 - bound) / 2 - q.c < 0, with the candidates in the lanes.
-  std::uint32_t within_bounds(const View& view, const FloatGroup& candidates) const {
-    Floats square{};
-#pragma GCC unroll 3
-    for (int axis = 0; axis < 3; ++axis) square = square_plus(view.at[axis].get(), square);
-    StoredFloats excess;
-    excess.set(square * ((1 - kDotRounding) / 2) - bound_ * ((1 + kDotRounding) / 2));
-    // Memory can broadcast a lane for free. The compiler would rather shuffle registers.
-    __asm__("" : "+m"(excess) : "r"(&view) : "memory");
-
-    Bits signs[kVectorsPerGroup] = {};
-#pragma GCC unroll 16
-    for (std::size_t lane = 0; lane < kWidth; ++lane) {
-#pragma GCC unroll 4
-      for (std::size_t i = 0; i < kVectorsPerGroup; ++i) {
-        Floats sum = FloatGroup::vector(candidates.half_square, i) + excess.lanes[lane];
-#pragma GCC unroll 3
-        for (int axis = 0; axis < 3; ++axis) {
-          sum = less_product(sum, FloatGroup::vector(candidates.position[axis], i),
-                             splat(view.at[axis].lanes[lane]));
-        }
-        signs[i] |= Bits(sum);
-      }
-    }
-    std::uint32_t useful = 0;
-    for (std::size_t i = 0; i < kVectorsPerGroup; ++i) useful |= signs_of(signs[i]) << i * kWidth;
-    return useful;
+  static Floats squared_length(Floats x, Floats y, Floats z) {
+    return square_plus(z, square_plus(y, square_plus(x, splat(kLeastKey))));
   }
 
-  /// Inserts the key of each `useful` candidate into the one or two stretches that begin at
-  /// `place`, and notes the key that it pushes off their end.
+  /// Inserts the keys of some `points` into the one or two stretches that begin at `place`, and
+  /// notes the key that each pushes off their end.
   [[gnu::always_inline]] void insert(std::size_t place, const ListShape& shape,
-                                     std::uint32_t useful, auto key_of, Floats* pushed_off) {
+                                     std::uint32_t points, auto key_of, Floats* pushed_off) {
     if (place + kLongStretch <= shape.places) {
-      insert<kLongStretch>(keys_ + place, useful, key_of, pushed_off);
+      insert<kLongStretch>(keys_ + place, points, key_of, pushed_off);
     } else {
-      insert<ListShape::kStretch>(keys_ + place, useful, key_of, pushed_off);
+      insert<ListShape::kStretch>(keys_ + place, points, key_of, pushed_off);
     }
   }
 
   template <std::size_t kPlaces>
-  [[gnu::always_inline]] static void insert(Floats* stretch, std::uint32_t useful, auto key_of,
-                                            Floats* pushed_off) {
+  [[gnu::always_inline]] static void insert(Floats* stretch, std::uint32_t points, auto key_of,
+                                            auto pushed_off) {
     Floats places[kPlaces];
 #pragma GCC unroll 10
     for (std::size_t i = 0; i < kPlaces; ++i) places[i] = stretch[i];
-    for (; useful != 0; useful &= useful - 1) {
-      const std::uint32_t i = std::countr_zero(useful);
+    for (; points != 0; points &= points - 1) {
+      const std::size_t i = static_cast<unsigned>(__builtin_ctz(points));
       const Floats key = key_of(i);
-      pushed_off[i] = greater(places[kPlaces - 1], key);
+      if constexpr (!std::is_null_pointer_v<decltype(pushed_off)>)
+        pushed_off[i] = greater(places[kPlaces - 1], key);
 #pragma GCC unroll 10
       for (std::size_t place = kPlaces - 1; place > 0; --place) {
         places[place] = lesser(places[place], greater(places[place - 1], key));
@@ -205,10 +187,10 @@ class KeyPack {
   }
 
   View position_;
-  Floats bound_ = splat(kEmpty);
+  Floats bound_;
   Floats* keys_;
-  SourceLeaves::GroupNumber* groups_;  // The copies that labels refer to.
-  std::uint32_t used_groups_ = 0;
+  SourceLeaves::PointNumber* labelled_;  // The copy that each label refers to.
+  std::uint32_t used_labels_ = 0;
 };
 
 }  // namespace

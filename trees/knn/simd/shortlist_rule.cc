@@ -3,8 +3,11 @@
 #include <cmath>
 #include <cstring>
 #include <functional>
+#include <numeric>
 #include <optional>
+#include <utility>
 
+#include "base/check.h"
 #include "trees/knn/shortlist.h"
 #include "trees/memory/leaf_cache.h"
 #include "trees/space.h"
@@ -17,7 +20,8 @@
 namespace epocharray::trees {
 namespace {
 
-/// Bounds are tested from coarse to fine, as in rule.cc.
+/// Bounds are tested from coarse to fine, as in rule.cc. A query leaf has its packs only from its
+/// first pair to its last, and is then measured in float64, so they stay in the processor's cache.
 ///
 /// A query and a source are each rounded relative to their leaf's centre, and the offset between
 /// the two centres is rounded too. Together that changes a distance by less than 2^-23 of the sum
@@ -36,19 +40,36 @@ class ShortlistRule final : public Shortlist {
     space_ = sources.space();
     scale_ = scale_for(sources);
     sources_.start(scale_);
-    measured_ = {};
-    make_packs();
+    make_room();
+    undecided_.clear();
     traversal_.run(nodes, sources, *this);
-    list_undecided();
+    for (const std::uint32_t query : unfinished_) measure(query);
+    std::ranges::sort(undecided_);
   }
 
   std::span<const std::uint32_t> undecided() const override { return undecided_; }
 
   std::span<const Neighbour> neighbours(std::size_t point) override {
-    return lists_.neighbours(measured_lane(point));
+    return lists_.neighbours(lane_of_[point]);
   }
   Neighbourhood neighbourhood(std::size_t point) override {
-    return lists_.neighbourhood(measured_lane(point));
+    return lists_.neighbourhood(lane_of_[point]);
+  }
+
+  void begin_leaf(std::uint32_t query) {
+    if (is_last_unfinished_) sources_.keep_copies();
+    unfinished_.push_back(query);
+    is_last_unfinished_ = true;
+    make_packs(leaves_[query], nodes_[query]);
+  }
+
+  /// The next leaf gets this one's memory, which is still in the processor's cache.
+  void end_leaf(std::uint32_t query) {
+    measure(query);
+    unfinished_.pop_back();
+    is_last_unfinished_ = false;
+    packs_.erase(packs_.begin() + leaves_[query].first_pack, packs_.end());
+    sources_.release_copies();
   }
 
   Verdict score(std::uint32_t query, const Source& source) const {
@@ -73,16 +94,19 @@ class ShortlistRule final : public Shortlist {
     const std::optional<Position> origin = image_near(query, box);
     const bool has_ties = box.low == box.high && points.size() > shape_.wanted;
     if (has_ties || !origin || !make_allowance(leaf, *origin, box)) return give_up(leaf);
-    const GroupSet groups = groups_near(leaf, seen_from(*origin, box));
-    if (groups == 0) return;
+    std::uint32_t packs[kMaxLeafPoints / kWidth];
+    const std::size_t count = packs_near(leaf, seen_from(*origin, box), packs);
+    if (count == 0) return;
     const Interaction interaction{sources_.get(source, points), points,
                                   relative(*origin, box.centre(), scale_)};
-    for (GroupSet left = groups; left != 0; left &= left - 1) {
-      search_leaf(leaf, std::countr_zero(left), interaction);
-    }
+    const auto group_of = [&](std::uint32_t pack) {
+      return (pack - leaf.first_pack) / kVectorsPerGroup;
+    };
+    for (const std::uint32_t pack : std::span(packs, count))
+      leaf.offers_left -= search_leaf(packs_[pack], leaf.boxes[group_of(pack)], interaction);
     if (leaf.offers_left < 0) return give_up(leaf);
-    const float bound =
-        std::ranges::max(std::span(group_bounds_).subspan(leaf.first_group, leaf.boxes.size()));
+    for (const std::uint32_t pack : std::span(packs, count)) update_bound(leaf, group_of(pack));
+    const float bound = std::ranges::max(std::span(group_bounds_of(leaf), leaf.boxes.size()));
     leaf.bound = bound < KeyPack::kEmpty ? bound / (scale_ * scale_) : kInfinity;
   }
 
@@ -92,23 +116,18 @@ class ShortlistRule final : public Shortlist {
 
   /// Until a leaf has a finite bound it can prune nothing, so putting one source off would lead it
   /// to request all of them.
-  bool can_wait(std::uint32_t query) const { return leaves_[query].bound < kInfinity; }
+  bool can_wait(std::uint32_t query) const {
+    return nodes_[query].is_leaf() && leaves_[query].bound < kInfinity;
+  }
 
  private:
-  /// A leaf gives up after this many times `ListShape::groups` offers for each pack. Only ties need
-  /// so many, because this pass can't prune them by id.
-  static constexpr int kOffersPerPack = 2;
-  /// A group that has no bound yet first searches the sources at its centre, and then those near
-  /// it. These are the two squared radii, as shares of the group's squared diagonal.
-  static constexpr float kFirstReaches[] = {0x1p-20f, 0.1f};
-
   struct Leaf {
     double bound;  // A squared distance, beyond which none of the queries has any interest.
     Position centre;
     double diagonal;  // This and the lengths below are scaled.
     float slack;
-    int offers_left;
-    std::uint32_t first_group, first_pack, end_pack;
+    int offers_left;  // Only ties use them up, because this pass can't prune them by id.
+    std::uint32_t first_pack, end_pack;
     FloatBoxes boxes;
   };
 
@@ -131,48 +150,50 @@ class ShortlistRule final : public Shortlist {
     return std::ldexp(kTreeSize, -std::ilogb(width));
   }
 
-  void make_packs() {
+  /// There is room for the packs of all leaves, but only those that wait for blocks touch it.
+  void make_room() {
     std::size_t packs = 0;
     for (const Node& node : nodes_) {
       if (node.is_leaf()) packs += (node.points.size() + kWidth - 1) / kWidth;
     }
     packs_.clear();
-    group_bounds_.clear();
-    if (keys_.size() < packs * shape_.places) {
-      keys_ = std::vector<Keys>();  // Free the old memory before allocating the new.
-      keys_.resize(packs * shape_.places * 17 / 16);
-    }
-    labelled_groups_.resize(std::max(labelled_groups_.size(), packs * shape_.groups));
+    packs_.reserve(packs);
+    unfinished_.clear();
+    is_last_unfinished_ = false;
+    keys_.make_room(packs * shape_.places);
+    labelled_.make_room(packs * shape_.labels);
+    group_bounds_.make_room(packs + kWidth);  // They are read a vector at a time.
+    places_.make_room(packs * kWidth + kGroupPoints);
+    lists_.start(packs * kWidth);
     lane_of_.resize(points_.size());
     if (leaves_.size() < nodes_.size()) leaves_.resize(nodes_.size());
-    for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      leaves_[i].bound = kInfinity;
-      if (nodes_[i].is_leaf()) start_leaf(leaves_[i], nodes_[i]);
-    }
-    group_bounds_.resize(group_bounds_.size() + kWidth);  // They are read a vector at a time.
   }
 
-  void start_leaf(Leaf& leaf, const Node& node) {
+  void make_packs(Leaf& leaf, const Node& node) {
     const std::span points = points_.subspan(node.points.begin, node.points.size());
+    leaf.bound = kInfinity;
     leaf.centre = node.box.centre();
     leaf.diagonal = diagonal_of(node.box);
     leaf.slack = 0;
     leaf.boxes.assign(points, leaf.centre, scale_, query_groups_.data());
-    leaf.first_group = group_bounds_.size();
-    group_bounds_.resize(leaf.first_group + leaf.boxes.size(), KeyPack::kEmpty);
     leaf.first_pack = packs_.size();
-    for (std::size_t i = 0; i < points.size(); ++i) {
-      lane_of_[node.points.begin + i] = leaf.first_pack * kWidth + i;
-    }
-    for (std::size_t i = 0; i < points.size(); i += kWidth) {
-      const std::size_t pack = packs_.size();
-      packs_.emplace_back(query_groups_[i / kGroupPoints], i % kGroupPoints / kWidth, shape_,
-                          &keys_[pack * shape_.places].lanes,
-                          &labelled_groups_[pack * shape_.groups]);
+    std::fill_n(group_bounds_of(leaf), leaf.boxes.size() + kWidth, KeyPack::kEmpty);
+    for (std::size_t first = 0; first < points.size(); first += kGroupPoints) {
+      const std::size_t group = first / kGroupPoints;
+      const std::size_t count = std::min<std::size_t>(kGroupPoints, points.size() - first);
+      const FloatGroup sorted =
+          query_groups_[group].sorted(count, leaf.boxes[group], &places_[packs_.size() * kWidth]);
+      for (std::size_t i = 0; i < count; i += kWidth) {
+        const std::size_t pack = packs_.size();
+        packs_.emplace_back(sorted, i / kWidth, count - i, shape_,
+                            &keys_[pack * shape_.places].lanes, &labelled_[pack * shape_.labels]);
+      }
     }
     leaf.end_pack = packs_.size();
-    leaf.offers_left = (leaf.end_pack - leaf.first_pack) * shape_.groups * kOffersPerPack;
+    leaf.offers_left = (leaf.end_pack - leaf.first_pack) * shape_.labels / 2;
   }
+
+  float* group_bounds_of(const Leaf& leaf) const { return &group_bounds_[leaf.first_pack]; }
 
   /// An upper bound of the scaled diagonal.
   double diagonal_of(const Box& box) const {
@@ -224,7 +245,7 @@ class ShortlistRule final : public Shortlist {
   GroupSet groups_near(const Leaf& leaf, const FloatBox& box) const {
     return leaf.boxes.near(box, [&](std::size_t first) {
       Floats bounds;
-      std::memcpy(&bounds, &group_bounds_[leaf.first_group + first], sizeof bounds);
+      std::memcpy(&bounds, group_bounds_of(leaf) + first, sizeof bounds);
       return bounds;
     });
   }
@@ -233,93 +254,117 @@ class ShortlistRule final : public Shortlist {
     for (GroupSet near = groups_near(leaf, box); near != 0; near &= near - 1) {
       const Range packs = packs_of(leaf, std::countr_zero(near));
       for (std::size_t i = packs.begin; i < packs.end; ++i) {
-        if (packs_[i].wants(packs_[i].own_view(), box)) return true;
+        if (packs_[i].wants(box)) return true;
       }
     }
     return false;
   }
 
-  /// Takes the source's nearest groups first, since each tightens the bounds and so saves
-  /// insertions for the next.
-  void search_leaf(Leaf& leaf, std::size_t group, const Interaction& interaction) {
+  /// Lists the leaf's packs that may find a nearer point in the box, and returns their number.
+  std::size_t packs_near(const Leaf& leaf, const FloatBox& box, std::uint32_t* list) const {
+    std::size_t count = 0;
+    for (GroupSet near = groups_near(leaf, box); near != 0; near &= near - 1) {
+      const Range packs = packs_of(leaf, std::countr_zero(near));
+      for (std::size_t i = packs.begin; i < packs.end; ++i) {
+        list[count] = i;
+        count += packs_[i].wants(box);
+      }
+    }
+    return count;
+  }
+
+  /// `box` holds the pack's queries. Returns how many groups it has looked into.
+  [[gnu::always_inline]] std::size_t search_leaf(KeyPack& pack, FloatBox box,
+                                                 const Interaction& interaction) {
+    const KeyPack::View view = pack.view(interaction.offset);
     const FloatBoxes& boxes = interaction.source.boxes;
-    FloatBox own = leaf.boxes[group];
+    const GroupSet seeded = below(pack.bound(), splat(KeyPack::kEmpty)) == (1 << kWidth) - 1
+                                ? 0
+                                : seed(pack, view, interaction);
     for (int axis = 0; axis < 3; ++axis) {
-      own.low[axis] += interaction.offset[axis];
-      own.high[axis] += interaction.offset[axis];
+      box.low[axis] += interaction.offset[axis];
+      box.high[axis] += interaction.offset[axis];
     }
-    const auto within = [&](const FloatBox& box, float bound) {
-      return boxes.near(box, [&](std::size_t) { return splat(bound); });
-    };
-    float& bound = group_bounds_[leaf.first_group + group];
-    GroupSet done = 0;
-    if (bound == KeyPack::kEmpty) {
-      Triple centre;
-      float squared_diagonal = 0;
-      for (int axis = 0; axis < 3; ++axis) {
-        centre[axis] = (own.low[axis] + own.high[axis]) / 2;
-        squared_diagonal += (own.high[axis] - own.low[axis]) * (own.high[axis] - own.low[axis]);
-      }
-      for (const float share : kFirstReaches) {
-        const GroupSet next = within({centre, centre}, share * squared_diagonal) & ~done;
-        bound = offer(leaf, group, next, interaction);
-        done |= next;
-      }
+    const Floats bounds = pack.bound(), most = splat(fold(bounds, kGreater));
+    // Testing all groups before offering any saves branch mispredictions.
+    struct {
+      std::uint32_t group, lanes;
+    } wanted[kMaxGroups], *end = wanted;
+    for (GroupSet left = boxes.near(box, [&](std::size_t) { return most; }) & ~seeded; left != 0;
+         left &= left - 1) {
+      const std::uint32_t group = __builtin_ctzll(left);
+      const std::uint32_t lanes = below(view.squared_gaps(boxes[group]), bounds);
+      *end = {group, lanes};
+      end += lanes != 0;
     }
-    bound = offer(leaf, group, within(own, bound) & ~done, interaction);
+    for (const auto [group, lanes] : std::span(wanted, end)) {
+      if (const std::uint32_t points =
+              pack.within_bounds(view, lanes, interaction.source.groups[group]))
+        offer(pack, view, group, points, interaction);
+    }
+    return end - wanted;
   }
 
-  /// Returns the bound of the queries' group afterwards.
-  float offer(Leaf& leaf, std::size_t group, GroupSet sources, const Interaction& interaction) {
-    Floats bound{};
+  /// Gives a pack without bounds all points of the groups nearest to its middle, and returns those.
+  [[gnu::noinline]] GroupSet seed(KeyPack& pack, const KeyPack::View& view,
+                                  const Interaction& interaction) {
+    Triple middle;
+    for (int axis = 0; axis < 3; ++axis) middle[axis] = fold(view.at[axis], std::plus()) / kWidth;
+    const GroupSet groups = interaction.source.boxes.nearest(middle, shape_.seeds);
+    for (GroupSet left = groups; left != 0; left &= left - 1) {
+      const std::size_t group = __builtin_ctzll(left),
+                        rest = interaction.points.size() - group * kGroupPoints;
+      offer(pack, view, group, (1u << std::min<std::size_t>(kGroupPoints, rest)) - 1, interaction);
+    }
+    return groups;
+  }
+
+  [[gnu::always_inline]] void offer(KeyPack& pack, const KeyPack::View& view, std::size_t group,
+                                    std::uint32_t points, const Interaction& interaction) {
+    const auto first = sources_.copy(interaction.source, group, interaction.points);
+    if (!first) return pack.give_up();
+    pack.offer(view, interaction.source.groups[group], points, *first, shape_);
+  }
+
+  void update_bound(const Leaf& leaf, std::size_t group) {
     const Range packs = packs_of(leaf, group);
-    for (KeyPack& pack : std::span(packs_).subspan(packs.begin, packs.size())) {
-      const KeyPack::View view = pack.view(interaction.offset);
-      GroupSet left = pack.wanted(view, interaction.source.boxes, sources);
-      for (; left != 0; left &= left - 1) {
-        const std::size_t source = std::countr_zero(left);
-        --leaf.offers_left;
-        pack.offer(view, interaction.source.groups[source], shape_,
-                   [&] { return sources_.copy(interaction.source, source, interaction.points); });
-      }
-      bound = greater(bound, pack.bound());
-    }
-    return fold(bound, kGreater);
+    Floats bound{};
+    for (std::size_t i = 0; i < kVectorsPerGroup; ++i)
+      bound = greater(bound, packs_[std::min(packs.begin + i, packs.end - 1)].bound());
+    group_bounds_of(leaf)[group] = fold(bound, kGreater);
   }
 
-  void list_undecided() {
-    undecided_.clear();
-    for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      if (!nodes_[i].is_leaf()) continue;
-      const Leaf& leaf = leaves_[i];
-      const Range points = nodes_[i].points;
-      for (std::uint64_t first = points.begin; first < points.end; first += kWidth) {
-        const std::uint32_t lanes = (1u << std::min<std::uint64_t>(kWidth, points.end - first)) - 1;
-        std::uint32_t left = lanes & ~packs_[lane_of_[first] / kWidth].decided(shape_, leaf.slack);
-        for (; left != 0; left &= left - 1) undecided_.push_back(first + std::countr_zero(left));
-      }
-    }
-    std::ranges::sort(undecided_);
-  }
-
-  std::size_t measured_lane(std::size_t point) {
-    if (point - measured_.begin >= measured_.size()) measure_around(point);
-    return point - measured_.begin;
-  }
-
-  /// Measures in float64 for `point` and for the other queries in its half of a pack.
-  void measure_around(std::size_t point) {
-    const std::size_t lane = lane_of_[point], first = point - lane % kLanes;
-    std::size_t count = std::min(kLanes, points_.size() - first);
-    while (lane_of_[first + count - 1] != lane_of_[first] + count - 1) --count;  // A leaf ends.
-    measured_ = {first, first + count};
-    const auto chosen = [&pack = packs_[lane / kWidth], first_lane = lane_of_[first] % kWidth,
-                         shape = shape_, this](std::size_t place) {
-      return pack.points(first_lane, place, shape, sources_);
+  /// Measures the neighbours of a leaf's queries in float64, and lists the undecided queries.
+  [[gnu::noinline]] void measure(std::uint32_t query) {
+    const Leaf& leaf = leaves_[query];
+    const Range range = nodes_[query].points;
+    const std::size_t first_lane = lists_.size();
+    const std::uint8_t* places = &places_[leaf.first_pack * kWidth];
+    const auto point_in = [&](std::size_t lane) {
+      return range.begin + lane / kGroupPoints * kGroupPoints + places[lane];
     };
-    const std::span queries = points_.subspan(first, count);
-    if (!space_.periodic()) return lists_.measure(queries, OpenMetric{}, chosen);
-    lists_.measure(queries, PeriodicMetric{space_.lengths()}, chosen);
+    for (std::size_t lane = 0; lane < range.size(); ++lane)
+      lane_of_[point_in(lane)] = first_lane + lane;
+    const KeyPack* pack = &packs_[leaf.first_pack];
+    for (std::size_t first = 0; first < range.size(); first += kWidth, ++pack) {
+      const std::size_t count = std::min<std::size_t>(kWidth, range.size() - first);
+      const std::uint32_t used = (1u << count) - 1,
+                          decided = used & pack->decided(shape_, leaf.slack);
+      for (std::uint32_t left = used & ~decided; left != 0; left &= left - 1)
+        undecided_.push_back(point_in(first + std::countr_zero(left)));
+      for (std::size_t lane = 0; lane < count; lane += kLanes) {
+        const PointsInLanes own =
+            load_points([&](std::size_t i) { return &points_[point_in(first + lane + i)]; });
+        const auto chosen = [pack, lane, shape = shape_, this](std::size_t place) {
+          return pack->points(lane, place, shape, sources_);
+        };
+        if (space_.periodic()) {
+          lists_.add(own, decided >> lane, PeriodicMetric{space_.lengths()}, chosen);
+        } else {
+          lists_.add(own, decided >> lane, OpenMetric{}, chosen);
+        }
+      }
+    }
   }
 
   struct Keys {
@@ -334,16 +379,18 @@ class ShortlistRule final : public Shortlist {
   double scale_ = 1;
   std::span<const Node> nodes_;
   std::span<const Point> points_;
-  std::vector<Leaf> leaves_;  // Indexed like `nodes_`.
-  std::vector<float> group_bounds_;
-  std::vector<KeyPack> packs_;
-  std::vector<Keys> keys_;
-  std::vector<SourceLeaves::GroupNumber> labelled_groups_;
-  std::vector<std::uint32_t> lane_of_;  // Each point's lane, counted through all packs.
+  std::vector<Leaf> leaves_;               // Indexed like `nodes_`.
+  std::vector<std::uint32_t> unfinished_;  // The leaves that have begun, and not ended.
+  bool is_last_unfinished_ = false;
+  std::vector<KeyPack> packs_;  // Of those leaves.
+  Room<float> group_bounds_;
+  Room<Keys> keys_;
+  Room<std::uint8_t> places_;  // Of each lane's query in its group.
+  Room<SourceLeaves::PointNumber> labelled_;
+  std::vector<std::uint32_t> lane_of_;  // Each point's place in `lists_`.
   std::vector<std::uint32_t> undecided_;
   std::array<FloatGroup, kMaxGroups> query_groups_;
   std::vector<std::byte> summary_;
-  Range measured_;  // The points that are in `lists_`.
   MeasuredLists lists_{settings_};
 };
 

@@ -88,7 +88,8 @@ class Peers {
   const MachineWaits& machine_waits() const { return machine_waits_; }
   CallTimes& call_times() { return call_times_; }
   /// That of the worker's machine, from nearly 0 to 1. It is only a hint (rpc/weights.h).
-  float weight(WorkerId worker) const { return weights_[roster_.member(worker).machine].weight; }
+  float weight(WorkerId worker) const { return machine_of(worker).weight; }
+  Weights::Machine machine_of(WorkerId id) const { return weights_[roster_.member(id).machine]; }
   bool is_slow(WorkerId worker) const { return weight(worker) < kSlowWeight; }
   const Weights& weights() const { return weights_; }
   void set_weights(Weights weights) { weights_ = std::move(weights); }

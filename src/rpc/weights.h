@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -13,6 +14,11 @@ namespace epocharray {
 constexpr float kLeastWeight = 0.02;
 /// A machine below this weight is *slow*, and leaves its work to the others.
 constexpr float kSlowWeight = 0.25;
+/// The calls to equal machines differ by up to this factor, by the luck of their queues.
+constexpr float kToleratedCallSlowdown = 2;
+
+/// How many times as long as usual the calls to a machine take, if its weight is below 1.
+inline float slowdown_for(float weight) { return kToleratedCallSlowdown / std::sqrt(weight); }
 
 /// Whether to use a machine of this weight where another one would cost traffic: a program's choice
 /// of an owner, say. Always from twice kSlowWeight up, and never if the machine is slow. In between
@@ -36,6 +42,12 @@ class Weights {
     float weight = 1;
     /// Otherwise its link or processor is the slow part, and its own disk is its quickest way.
     bool has_slow_disk = false;
+    bool has_slow_link = false;
+
+    /// Low enough that others should not wait for it, if they have a choice.
+    bool is_light() const { return weight < 2 * kSlowWeight; }
+    /// A relay passes blocks on from its cache.
+    bool is_poor_relay() const { return is_light() && !has_slow_disk; }
   };
 
   explicit Weights(std::vector<Machine> machines) : machines_(std::move(machines)) {

@@ -111,8 +111,8 @@ void settle_debts(const Decision& last, const Comparison& machines, const Roster
     if (periods - due <= most_overdue) continue;
     most_overdue = periods - due;
     *decision.mutable_removal() = culprit->second;
-    // Behind a bad link, the commits that a drain needs may take minutes.
-    const float for_drain = culprit->second.part() == wire::Sickness::LINK ? 0 : kDebtOfDrain;
+    // A drain's commits and copies would all have to pass through a bad link, or a slow disk.
+    const float for_drain = culprit->second.part() == wire::Sickness::PROCESSOR ? kDebtOfDrain : 0;
     decision.set_may_abort(periods >= due_for_abort + for_drain && !is_needed(machine, machines));
   }
 }

@@ -9,8 +9,6 @@
 namespace epocharray::health {
 namespace {
 
-/// Equal machines differ by up to this factor, by the luck of their queues.
-constexpr float kToleratedSlowdown = 2;
 /// It is added to every delay, so that smaller differences cost no machine its weight.
 constexpr float kNegligibleSeconds = 0.01;
 /// One period shows at most this slowdown, so that a single pause is soon forgotten.
@@ -58,7 +56,7 @@ bool lags(const Vitals& vitals, float usual_lag_s) {
 }  // namespace
 
 float weight_for(float slowdown) {
-  const float speed = kToleratedSlowdown / std::max(slowdown, kToleratedSlowdown);
+  const float speed = kToleratedCallSlowdown / std::max(slowdown, kToleratedCallSlowdown);
   return std::max(speed * speed, kLeastWeight);
 }
 
@@ -68,7 +66,8 @@ std::vector<Weights::Machine> by_machine(const WeightList& list, const Roster& r
     const WorkerId worker{static_cast<uint16_t>(weight.worker())};
     if (!roster.contains(worker)) continue;
     machines[roster.member(worker).machine] = {weight_for(weight.slowdown()),
-                                               weight.part() == wire::Sickness::DISK};
+                                               weight.part() == wire::Sickness::DISK,
+                                               weight.part() == wire::Sickness::LINK};
   }
   return machines;
 }
@@ -141,7 +140,7 @@ std::vector<Scales::Evidence> Scales::compare_with_usual(const Part& all) {
     // A machine that answers sooner than usual may only be idle, which says nothing of its speed.
     const float log_slowdown = std::clamp(delay.log_s() / delay.votes() - *usual, 0.0F, most);
     Evidence& of_machine = evidence[delay.machine()];
-    if (log_slowdown > std::log(kToleratedSlowdown)) of_machine.is_late = true;
+    if (log_slowdown > std::log(kToleratedCallSlowdown)) of_machine.is_late = true;
     of_machine.votes += delay.votes();
     if (delay.kind() == static_cast<uint32_t>(CallTimes::Kind::write))
       of_machine.write_votes = delay.votes();
@@ -166,7 +165,7 @@ void Scales::excuse_busy_machines(const Part& all, std::span<Evidence> evidence)
   for (const Vitals& vitals : all.vitals()) {
     if (vitals.network_bytes_per_s() == 0 || vitals.disk_share() >= kFullDiskShare) continue;
     const float shortfall = peak_bytes_per_s_ / vitals.network_bytes_per_s();
-    const float most = kToleratedSlowdown * shortfall * shortfall;
+    const float most = kToleratedCallSlowdown * shortfall * shortfall;
     Evidence& news = evidence[vitals.machine()];
     news.log_slowdown = std::min(news.log_slowdown, news.votes * std::log(std::max(most, 1.0F)));
   }

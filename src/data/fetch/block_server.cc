@@ -9,6 +9,7 @@ namespace epocharray {
 BlockServer::BlockServer(Context& context, Peers& peers, Store& store, Fetcher& fetcher,
                          Cache& cache, BufferPool& buffers, CachedBlocks& cached)
     : context_(context),
+      peers_(peers),
       store_(store),
       fetcher_(fetcher),
       cache_(cache),
@@ -46,6 +47,9 @@ bool BlockServer::send_elsewhere(Incoming& call, BlockId block, bool is_stampede
   }
   const std::optional<WorkerId> relay = hot_.route(block, call.from(), context_.loop.now());
   if (!relay) return false;
+  if (peers_.machine_of(*relay).is_poor_relay() &&
+      !peers_.roster().same_machine(*relay, call.from()))
+    return false;
   context_.counters.add(Counter::redirects);
   wire::Reply reply;
   reply.mutable_fetched()->set_status(wire::Fetched::REDIRECT);

@@ -49,6 +49,7 @@ class BlockServer {
   Task<> heal(BlockId block);
 
   Context& context_;
+  const Peers& peers_;
   Store& store_;
   Fetcher& fetcher_;
   Cache& cache_;

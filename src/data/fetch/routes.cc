@@ -30,7 +30,7 @@ Routes::Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_sta
 bool Routes::is_outweighed(WorkerId replica, WorkerId other) const {
   const Roster& roster = peers_.roster();
   const bool is_here = roster.same_machine(replica, peers_.self());
-  if (is_here && !peers_.weights()[roster.member(replica).machine].has_slow_disk) return false;
+  if (is_here && !peers_.machine_of(replica).has_slow_disk) return false;
   return should_read_elsewhere(peers_.weight(replica), peers_.weight(other),
                                scramble(raw(peers_.self())) + raw(replica));
 }
@@ -85,14 +85,26 @@ Task<bool> Routes::from_tree_or_replica(FetchContext& fetch_context, WorkerId re
     // The fetch from the other replica has gone to the parent already. This one becomes its hedge.
     co_await sleep(context_.loop, hedge_delay(fetch_context));
   } else {
-    const bool found = co_await from_parent(block, owner, into);
+    const bool found = co_await from_parent(block, fetch_context.placement, into);
     if (found) co_return true;
   }
   co_return co_await from_replica(replica, block, into);
 }
 
-Task<bool> Routes::from_parent(BlockId block, WorkerId owner, Buffer into) {
-  const WorkerId parent = Uplink::of(peers_.roster(), owner, peers_.self()).parent;
+/// Slow machines are passed over for their own parents. The children of an owner that is outweighed
+/// have no parent, and so ask the backup.
+Task<bool> Routes::from_parent(BlockId block, Placement placement, Buffer into) {
+  const Roster& roster = peers_.roster();
+  const WorkerId owner = placement.owner;
+  WorkerId parent = Uplink::of(roster, owner, peers_.self()).parent;
+  while (parent != owner && !roster.same_machine(parent, peers_.self()) &&
+         peers_.machine_of(parent).is_poor_relay()) {
+    parent = Uplink::of(roster, owner, parent).parent;
+  }
+  if (parent == owner && placement.backup != WorkerId::none &&
+      is_outweighed(owner, placement.backup)) {
+    co_return false;
+  }
   const Fetched fetched = co_await fetch_block(peers_, parent, block, wire::Fetch::TREE, into);
   const bool found = fetched.status == wire::Fetched::DATA;
   if (found && fetched.was_wanted) {

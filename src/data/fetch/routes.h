@@ -90,7 +90,7 @@ class Routes {
   Task<bool> from_replica(WorkerId replica, BlockId block, Buffer into);
 
  private:
-  Task<bool> from_parent(BlockId block, WorkerId owner, Buffer into);
+  Task<bool> from_parent(BlockId block, Placement placement, Buffer into);
   Task<wire::Fetched::Status> ask_replica(WorkerId replica, BlockId block, wire::Fetch::Mode mode,
                                           Buffer into);
 

@@ -70,6 +70,7 @@ class DirtyBlocks {
   /// Whether finished blocks are waiting for their flush, and so frames will soon be evictable.
   /// When that stops being so, the cache's `changed` is notified.
   bool is_behind() const { return !finished_.empty() || held_blocks_ > stalled_blocks_; }
+  bool awaits_buffers() const { return !finished_.empty(); }
   bool holds_back() const { return held_blocks_ > 0; }
   /// The program waits while the backlog has more blocks than this.
   void limit_backlog(size_t blocks) { most_in_backlog_ = blocks; }

@@ -9,6 +9,8 @@ constexpr int kTicksPerTimeout = 20;
 constexpr Duration kLongestTick = std::chrono::milliseconds(250);
 /// Ticks, and not time, so that this worker's own pause is not held against a replica.
 constexpr int kTicksToStall = 8;
+/// If the other writers have found the replica slow, a new connection is unlikely to help.
+constexpr int kTicksToStallIfSlow = 2;
 constexpr int kStallOverUsualWait = 4;
 
 size_t window_for(size_t buffers, const Roster& roster) {
@@ -100,15 +102,18 @@ Task<std::vector<WorkerId>> Flights::find_stalled() {
   co_await sleep(context_.loop, tick_);
   std::vector<WorkerId> stalled;
   for (auto& [replica, copies] : unanswered_) {
+    const Weights::Machine machine = peers_.machine_of(replica);
+    const bool is_slow = machine.is_light();
     Duration longest{};
     for (Copy& copy : copies) {
-      if (copy.call.empty() || ++copy.unanswered_ticks < kTicksToStall) continue;
-      longest = std::max(longest, context_.loop.now() - copy.sent);
+      if (copy.call.empty()) continue;
+      if (++copy.unanswered_ticks >= (is_slow ? kTicksToStallIfSlow : kTicksToStall))
+        longest = std::max(longest, context_.loop.now() - copy.sent);
     }
-    if (replica != peers_.self() && longest > Duration() &&
-        longest > kStallOverUsualWait * pace_.usual_wait_beside(replica)) {
+    // A copy that leaves this worker's disk has to take its link and its processor.
+    if (replica == peers_.self() && !(is_slow && machine.has_slow_disk)) continue;
+    if (longest > Duration() && longest > kStallOverUsualWait * pace_.usual_wait_beside(replica))
       stalled.push_back(replica);
-    }
   }
   co_return stalled;
 }

@@ -68,6 +68,7 @@ class Flights {
   Flights(Context& context, Peers& peers, FlushPace& pace, size_t buffers,
           std::function<void(WorkerId)> on_room);
 
+  bool empty() const { return by_block_.empty(); }
   size_t window() const { return window_; }
   /// This worker's own disk has no window, since it gets nearly every block.
   bool is_full(WorkerId replica) const;
@@ -75,7 +76,8 @@ class Flights {
 
   /// Waits for the next tick at which blocks are under way, and returns the replicas that are
   /// *stalled* then: those that have left a block unanswered for longer than it takes to replace a
-  /// connection, and for much longer than other replicas do.
+  /// connection, and for much longer than other replicas do. One of low weight gets less time. This
+  /// worker itself counts only if the weights show that its disk is slow.
   Task<std::vector<WorkerId>> find_stalled();
 
   /// The extents of the blocks that the replica has yet to answer for.

@@ -13,8 +13,10 @@ namespace {
 /// and they would all wait for it at the sync.
 constexpr size_t kLeastBacklogBytes = 256 << 20;
 constexpr size_t kBacklogOverFlights = 3;
-/// Nor may it take longer than this to flush, unless it is within that multiple.
+/// Nor may it take longer than this to flush, unless it fits into the buffers.
 constexpr Duration kLongestBacklog = std::chrono::seconds(2);
+/// If most replicas take longer to answer, the cause is on this machine.
+constexpr Duration kLongestUsualWait = kLongestBacklog / 4;
 constexpr size_t kMaxParallelDiscards = 32;
 constexpr size_t kMaxRunsPerDiscard = 1024;
 /// `permit` waits for a flush, which never comes if another thread discards or replaces the dirty
@@ -254,11 +256,11 @@ bool Writer::try_hold_back(DirtyBlock& dirty, const Replicas& replicas) {
 
 Task<> Writer::watch_replicas() {
   for (;;) {
-    const bool was_behind = is_behind();
+    const bool was_at_limit = is_at_own_limit();
     const uint64_t delivered = flights_.blocks_delivered();
     const Time began = context_.loop.now();
     const std::vector<WorkerId> stalled = co_await flights_.find_stalled();
-    if (was_behind && is_behind()) {
+    if (was_at_limit && is_at_own_limit()) {
       pace_.note_flushed(flights_.blocks_delivered() - delivered, context_.loop.now() - began);
       limit_backlog();
     }
@@ -269,9 +271,15 @@ Task<> Writer::watch_replicas() {
   }
 }
 
+/// Blocks that wait for one late replica say nothing of this worker's own rate. And it is just then
+/// that the backlog is needed, for the program to go on until they have moved.
+bool Writer::is_at_own_limit() const {
+  return dirty_blocks_.awaits_buffers() ||
+         (is_behind() && pace_.usual_wait_beside(peers_.self()) > kLongestUsualWait);
+}
+
 void Writer::limit_backlog() {
-  dirty_blocks_.limit_backlog(
-      std::max(pace_.blocks_in(kLongestBacklog), kBacklogOverFlights * buffers_.count()));
+  dirty_blocks_.limit_backlog(std::max(pace_.blocks_in(kLongestBacklog), buffers_.count()));
 }
 
 /// Whether to wait until enough buffers are free for a whole burst. If each buffer were used as

@@ -92,6 +92,8 @@ class Writer {
 
   // ---- The sync
 
+  /// Whether whole blocks are due, or on their way.
+  bool is_flushing() const { return is_behind() || !flights_.empty(); }
   /// As the run lists of wire::Changes.
   struct Report {
     std::string blocks;
@@ -125,6 +127,7 @@ class Writer {
   Task<> flush_for_ever();
   bool try_hold_back(DirtyBlock& dirty, const Replicas& replicas);
   Task<> watch_replicas();
+  bool is_at_own_limit() const;
   void limit_backlog();
   bool lacks_buffers_for_burst() const;
   std::shared_ptr<Burst> join_burst(ExtentId extent);

@@ -22,6 +22,7 @@ class Passes {
     scenario.failure_timeout = 5s;
     scenario.keeps_sick_machines = true;
     std::vector<Body> bodies(passes, [this](Client& client) { return run_pass(client); });
+    bodies.emplace_back([this](Client& client) { return read_the_same(client); });
     bodies.emplace_back(do_nothing);
     script.emplace(scenario, std::move(bodies));
     slow_down([](int) { return false; });
@@ -50,6 +51,7 @@ class Passes {
 
   std::optional<Script> script;
   bool steals_in_last_pass = true;
+  bool ends_with_stampede = false;
   Counts counts;
   /// By machine, in the last pass.
   std::map<int, uint64_t> items_run;
@@ -58,6 +60,11 @@ class Passes {
   Range extent(uint64_t pass, uint64_t item) const {
     const uint64_t begin = (pass * items_ + item) * kExtentBytes;
     return {begin, begin + kExtentBytes};
+  }
+
+  Task<> read_the_same(Client& client) {
+    for (uint64_t item = 0; ends_with_stampede && item < 4; ++item)
+      co_await client.read(kArray, extent(0, item));
   }
 
   Task<> run_pass(Client& client) {
@@ -122,6 +129,52 @@ TEST(Weights, ASlowMachineTakesCopiesBeforeAnyDiskIsFull) {
   passes.script->cluster.world.run_until([&] { return passes.script->cluster.is_finished(); }, 1h);
   EXPECT_GT(passes.script->finish()["machines_found_slow"], 0);
   EXPECT_THAT(passes.script->errors, testing::IsEmpty());
+}
+
+// Each extent is placed while its writer's disk is still quick.
+TEST(Weights, ExtentsLeaveTheirWritersOwnSlowDisk) {
+  constexpr uint64_t kExtentsEach = 60;
+  Scenario scenario;
+  scenario.machines.assign(6, 1);
+  scenario.failure_timeout = 5s;
+  const Body write = [](Client& client) -> Task<> {
+    const uint64_t first = client.rank_info().rank * kExtentsEach;
+    for (const Range blocks : {Range{0, 1}, Range{1, kExtentBlocks}}) {
+      for (uint64_t extent = first; extent < first + kExtentsEach; ++extent) {
+        const uint64_t at = extent * kExtentBytes;
+        const Range bytes{at + blocks.begin * kBlockBytes, at + blocks.end * kBlockBytes};
+        co_await client.put(kArray, bytes);
+        if (blocks.begin > 0) co_await sleep(client.loop(), 200ms);
+      }
+    }
+  };
+  const Body create_empty = [](Client& client) {
+    return create(client, 6 * kExtentsEach * kExtentBytes);
+  };
+  Script script(scenario, {create_empty, write, read_all, do_nothing});
+  script.run_to_epoch(1);
+  script.cluster.world.run_for(500ms);
+  Node& slow = *script.machine(3).nodes[0];
+  slow.disk.faults.max_latency = 1500ms;
+  const Counters& counters = slow.process->context.counters;
+  script.run_until([&] { return counters[Counter::replicas_abandoned] > 0; });
+  slow.disk.faults.max_latency = 1ms;
+  EXPECT_EQ(script.finish()["aborts"], 0);
+}
+
+TEST(Weights, NoBlockIsRelayedThroughASlowMachine) {
+  Passes passes(16, 2);
+  passes.ends_with_stampede = true;
+  passes.slow_down([](int machine) { return machine % 8 == 1; });
+  passes.script->run_to_epoch(2);
+  const auto sent_by_slow = [&] {
+    return passes.script->machine(1).nodes[0]->process->context.counters[Counter::blocks_sent];
+  };
+  const uint64_t before = sent_by_slow();
+  passes.script->run_to_epoch(3);
+  EXPECT_LT(sent_by_slow() - before, kExtentBlocks / 2);
+  Counts counts = passes.script->finish();
+  EXPECT_GT(counts["tree_fetches"] + counts["redirects"], 4 * kExtentBlocks);
 }
 
 TEST(Weights, OnlyAMachineOfLowWeightGetsTheWholeFailureTimeout) {

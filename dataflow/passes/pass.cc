@@ -41,6 +41,7 @@ std::vector<Results> run_items(Job& job, const std::string& name, const Pass& pa
       next = after;
     }
     if (pass.gather) pass.gather(chosen[i]);
+    if (pass.gather && pass.may_hand_back) Phase::safepoint();  // While it has written nothing.
     if (pass.ahead && next) pass.ahead(*next);
     pass.body(phase, chosen[i]);
   };

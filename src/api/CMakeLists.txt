@@ -3,7 +3,7 @@ ea_library(api
           c_checkouts.cc catalogue.cc checkouts.cc checkpoint_link.cc
           client.cc contribution.cc copies.cc for_each.cc job.cc
           derived.cc recipes.cc
-          kept_reads.cc long_loop.cc process_end.cc reductions.cc rules.cc runtime.cc
+          item_clocks.cc kept_reads.cc long_loop.cc process_end.cc reductions.cc rules.cc runtime.cc
           save_gate.cc scratch.cc outputs.cc parameters.cc stopped_run.cc unsaved_phases.cc
   DEPENDS ea_launcher_link ea_ledger ea_recorder ${CMAKE_DL_LIBS})
 

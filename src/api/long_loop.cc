@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <thread>
 
 #include "cluster/collectives/save_poll.h"
 
@@ -16,8 +17,15 @@ constexpr char kIsCheckable[] = "for_each.checkable";
 constexpr char kReads[] = "for_each.reads";
 
 constexpr int kPollsPerTimeout = 5;
+constexpr int kPollsRemembered = 16;
+/// While the workers get ready for a save.
+constexpr int kQuickPollsPerPoll = 4;
+constexpr std::chrono::milliseconds kLookForReadinessEvery{2};
+constexpr std::chrono::seconds kLongestGettingReady{30};
 /// About so many phases count toward a worker's share of the quota.
 constexpr uint64_t kPhasesRemembered = 3;
+/// The pace is that of about one item's time, or of this if that is longer.
+constexpr std::chrono::duration<double> kShortestPaceMemory{2};
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -31,7 +39,8 @@ LongLoop::LongLoop(Client& client, std::string_view name, const std::function<It
       name_(name),
       describe_(describe),
       body_(body),
-      before_sync_(before_sync) {}
+      before_sync_(before_sync),
+      clocks_(client.loop_threads()) {}
 
 /// The calling thread runs items, and the saver gets a new thread. That is because the calling
 /// thread has the program's malloc arena, and may be the one that handles its signals.
@@ -177,7 +186,8 @@ void LongLoop::begin_phase(Assignment assignment) {
       finished * (rank_info.rank + 1) / rank_info.size - finished * rank_info.rank / rank_info.size;
   loop_ = open_loop(client_, std::move(assignment));
   set_quota(finished);
-  look_at_weight();
+  has_other_machines_ = rank_info.machine_starts.size() > 2;
+  look_ahead(items_.count - finished);
   gate_.begin_phase();
 }
 
@@ -195,17 +205,38 @@ void LongLoop::set_quota(uint64_t finished) {
   has_begun_item_ = false;
 }
 
-void LongLoop::look_at_weight() {
-  is_slow_ = client_.runtime().enter([](Worker& worker) {
-    return worker.generation_state() != nullptr && worker.generation_state()->is_slow();
+Duration LongLoop::usual_period() const {
+  return Duration(settings_.failure_timeout) / kPollsPerTimeout;
+}
+
+Duration LongLoop::poll_period() const {
+  return settings_.save_interval.count() > 0 ? Duration(settings_.save_interval) : usual_period();
+}
+
+void LongLoop::look_ahead(uint64_t items_waiting) {
+  const double threads = 1.0 * client_.rank_info().size * client_.loop_threads();
+  const Outlook outlook = client_.runtime().enter([&](Worker& worker) {
+    WorkQueue* const work = worker.attempt() != nullptr ? &worker.attempt()->work() : nullptr;
+    const Weights::Machine own = work != nullptr ? work->own_weight() : Weights::Machine();
+    const Outlook found(last_poll_.own_times, last_poll_.all_pace, own,
+                        double(items_waiting) / threads,
+                        std::chrono::duration<double>(poll_period()).count());
+    if (work != nullptr) work->set_behind(found.is_behind());
+    return found;
   });
+  is_behind_ = outlook.is_behind();
+  usual_item_time_ = std::chrono::duration<double>(outlook.usual_item_s());
+  const std::lock_guard lock(handed_back_mutex_);
+  for (int thread = 0; items_.may_hand_back && thread < client_.loop_threads(); ++thread) {
+    const std::optional<ItemTimes> item = clocks_.item_of(thread);
+    gate_.set_hand_back(thread, is_behind_ && item && outlook.should_hand_back(*item) &&
+                                    !threads_that_handed_back_.contains(thread));
+  }
 }
 
 void LongLoop::wait_until_save_is_due() {
-  const Duration usual_period = Duration(settings_.failure_timeout) / kPollsPerTimeout;
-  const bool is_given = settings_.save_interval.count() > 0;
   for (;;) {
-    const Time due = now() + (is_given ? settings_.save_interval : usual_period);
+    const Time due = now() + poll_period();
     const bool has_run_out = gate_.wait_until(due);
     if (has_run_out) client_.runtime().record([](Recorder& recorder) { recorder.ran_out(); });
     if (items_.count > Items::kMostForSaves) {  // Their list might not fit in a sync's results.
@@ -213,28 +244,66 @@ void LongLoop::wait_until_save_is_due() {
       continue;
     }
     // If the poll is overdue, a machine has probably failed, so the threads pause. Whatever an item
-    // wrote now would be rolled back, and the whole item would have to run again.
-    gate_.pause_at(std::max(now(), due) + usual_period / 2);
-    const wire::SavePoll all = poll(!has_run_out);
-    // Only once, or an item that nobody steals would never end.
-    if (is_slow_ && items_.may_hand_back && is_at_tail(all) &&
-        !std::exchange(has_handed_back_, true))
-      gate_.hand_back_items();
-    if (is_save_due(all)) return;
+    // wrote now would be rolled back, and the whole item would have to run again. But where polls
+    // are late anyway, a slow machine is the likelier cause, and must not stop all others.
+    const Time asked = std::max(now(), due);
+    gate_.pause_at(asked + std::max(usual_period() / 2, 2 * poll_time_));
+    const wire::SavePoll all = poll(!has_run_out, false);
+    poll_time_ = std::max(poll_time_ - poll_time_ / kPollsRemembered, now() - asked);
+    look_ahead(all.items_waiting());
+    if (is_save_due(all)) return all.has_work() && has_other_machines_ ? get_ready() : void();
+    gate_.reopen();
+  }
+}
+
+bool LongLoop::is_ready() const {
+  return !gate_.is_held() && client_.runtime().enter([](Worker& worker) {
+    return worker.attempt() == nullptr || !worker.attempt()->writer().is_flushing();
+  });
+}
+
+/// A save waits for the slowest worker to reach safepoints and to flush its backlog. So all pause,
+/// and poll until all are ready. But one that has waited for longer than it would take to get ready
+/// again goes on meanwhile.
+void LongLoop::get_ready() {
+  const Time began = now();
+  const Duration period = usual_period() / kQuickPollsPerPoll;
+  const SaveGate::Times times = gate_.times();
+  const auto usual_hold = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(times.held_s > 0 ? times.held_squared_s / times.held_s : 0));
+  gate_.pause_at(began);
+  std::optional<Time> goes_on_at;
+  for (bool is_paused = true;;) {
+    const Time due = now() + period;
+    bool is_unready = is_paused && !goes_on_at && !is_ready();
+    for (; is_unready && now() < due; is_unready = !is_ready())
+      std::this_thread::sleep_for(kLookForReadinessEvery);
+    if (!is_unready && !goes_on_at)
+      goes_on_at = now() + std::max(usual_hold, now() - began) + period;
+    if (!is_paused) gate_.wait_until(due);
+    // Threads that write in their overlaps may never all let go at once, until the gate closes.
+    const wire::SavePoll all = poll(true, is_unready && now() < began + kLongestGettingReady);
+    if (!all.is_unready()) return;
+    look_ahead(all.items_waiting());
+    if (!is_paused || !goes_on_at || now() < *goes_on_at) continue;
+    is_paused = false;
     gate_.reopen();
   }
 }
 
 /// If the user has set a save interval, the costs of a save are left at 0, so that every poll finds
 /// a save due.
-wire::SavePoll LongLoop::poll(bool has_work) {
-  look_at_weight();
+wire::SavePoll LongLoop::poll(bool has_work, bool is_unready) {
   const SaveGate::Times times = gate_.times();
   wire::SavePoll mine;
   mine.set_has_work(has_work);
+  mine.set_is_unready(is_unready);
   mine.set_needs_room(needs_room());
   mine.set_items_begun(items_begun_);
-  mine.set_idle_threads(has_work ? 0 : client_.loop_threads());
+  const ItemClocks::Reading clocks = clocks_.read(std::max(usual_item_time_, kShortestPaceMemory));
+  *mine.mutable_pace() = clocks.in_loop;
+  mine.set_items_waiting(client_.runtime().enter(
+      [](Worker& worker) { return worker.attempt() ? worker.attempt()->work().size() : 0; }));
   {
     const std::lock_guard lock(handed_back_mutex_);
     mine.set_has_handed_back(!handed_back_.empty());
@@ -254,7 +323,8 @@ wire::SavePoll LongLoop::poll(bool has_work) {
   const wire::SavePoll all =
       client_.runtime().wait([&](Worker& worker) { return worker.poll(std::string(name_), mine); },
                              has_work ? monitoring::Use::computing : monitoring::Use::sync);
-  last_poll_ = {client_.rank_info().stamp.generation, mine.items_begun(), all.items_begun()};
+  last_poll_ = {client_.rank_info().stamp.generation, mine.items_begun(), all.items_begun(),
+                clocks.lately, all.pace()};
   return all;
 }
 
@@ -282,7 +352,9 @@ bool LongLoop::save() {
   for (const uint64_t item : under_way) unfinished.push_back({item, item + 1});
   const std::string listing = UnfinishedItems::list(std::move(unfinished));
   phase_->gather_bytes(kUnfinishedItems, 0, std::as_bytes(std::span(listing)));
-  take_in(client_.save_phase(name_, under_way.empty() ? Reads::stop : Reads::go_on));
+  // To stop its reads, a slow worker would have to wait for its prefetches, and all others with it.
+  const bool stops_reads = under_way.empty() && !is_behind_;
+  take_in(client_.save_phase(name_, stops_reads ? Reads::stop : Reads::go_on));
   epoch_ = client_.rank_info().stamp.epoch;
   under_way_ = std::ssize(under_way);
   begin_phase(std::move(kept));
@@ -329,7 +401,7 @@ bool LongLoop::may_begin_item() {
     return client_.runtime().in_attempt<bool>(
         monitoring::Use::others, [=](Attempt& attempt) { return (attempt.work().*for_what)(); });
   };
-  if (is_slow_ && !wait(&WorkQueue::wait_for_thieves)) return false;
+  if (is_behind_ && !wait(&WorkQueue::wait_for_thieves)) return false;
   return !items_.is_cpu_bound || wait(&WorkQueue::wait_for_core);
 }
 
@@ -339,19 +411,31 @@ void LongLoop::run_item(uint64_t item) {
   Client::hold_contributions_in(&held);
   gate_.begin_item(item);
   try {
+    if (has_other_machines_) clocks_.begin_item(Phase::thread_index());
+    const Finally stop_clocks(
+        [this] { clocks_.end_item(Phase::thread_index(), std::uncaught_exceptions() == 0); });
     body_(*phase_, item);
   } catch (...) {
     if (!gate_.was_handed_back()) throw;
   }
-  if (gate_.was_handed_back()) {
-    client_.runtime().count(Counter::items_handed_back, 1);
-    const std::lock_guard lock(handed_back_mutex_);
-    handed_back_.push_back({item, item + 1});
-    return gate_.hurry_saver();
-  }
+  if (gate_.was_handed_back()) return hand_back(item);
   gate_.finish_item();
   Client::hold_contributions_in(nullptr);
   client_.contribute({}, [&](Contribution& to) { to.add(held.outcome()); });
+}
+
+/// What the item has claimed or written in this epoch would clash with a thief's writes.
+void LongLoop::hand_back(uint64_t item) {
+  client_.runtime().count(Counter::items_handed_back, 1);
+  const bool is_put_back =
+      !SaveGate::has_written_in_epoch() &&
+      client_.runtime().in_attempt<bool>(
+          monitoring::Use::others, [=](Attempt& attempt) { return attempt.work().put_back(item); });
+  const std::lock_guard lock(handed_back_mutex_);
+  threads_that_handed_back_.insert(Phase::thread_index());
+  if (is_put_back) return;
+  handed_back_.push_back({item, item + 1});
+  gate_.hurry_saver();
 }
 
 }  // namespace epocharray::detail

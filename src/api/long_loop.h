@@ -1,7 +1,10 @@
 // Job::for_each: a parallel loop that saves its work as it goes, and so may take several phases.
 #pragma once
 
+#include <set>
+
 #include "api/for_each.h"
+#include "api/item_clocks.h"
 #include "data/stealing/unfinished_items.h"
 
 namespace epocharray::detail {
@@ -19,8 +22,9 @@ namespace epocharray::detail {
 /// without this worker, and the new generation assigns the item to this worker again. So it still
 /// counts only once.
 ///
-/// A slow machine leaves its items to thieves. Under Items::may_hand_back it also gives up those
-/// that it has begun, once the others are idle. They return to its queue with the next save.
+/// A worker that is too slow for what is left of the loop (Outlook) leaves its items to thieves.
+/// Under Items::may_hand_back it also gives up those that it has begun. They return to its queue at
+/// once, or with the next save if they have written in this epoch.
 ///
 /// Under Items::most_begun, each phase gives a worker a *quota* of items to begin, by how many it
 /// has lately begun. It asks for a save once half of the quota is used, and works on the other half
@@ -48,9 +52,13 @@ class LongLoop {
   std::optional<uint64_t> next_item();
   /// A save frees nothing if only the items of the last save are under way.
   bool needs_room() const { return has_begun_item_ && quota_left_ <= quota_ / 2; }
-  void look_at_weight();
+  Duration usual_period() const;
+  Duration poll_period() const;
+  void look_ahead(uint64_t items_waiting);
   void wait_until_save_is_due();
-  wire::SavePoll poll(bool has_work);
+  bool is_ready() const;
+  void get_ready();
+  wire::SavePoll poll(bool has_work, bool is_unready);
   bool save();
   bool take_in(wire::Outcome outcome);
   double cores_per_thread() const;
@@ -58,6 +66,7 @@ class LongLoop {
   void work();
   bool may_begin_item();
   void run_item(uint64_t item);
+  void hand_back(uint64_t item);
 
   Client& client_;
   SaveGate& gate_;
@@ -80,15 +89,22 @@ class LongLoop {
     Generation generation{};
     uint64_t own_items_begun = 0;
     uint64_t all_items_begun = 0;
+    ItemTimes own_times;
+    wire::Pace all_pace;
   } last_poll_;
   int64_t quota_ = 0;
   std::atomic<uint64_t> items_begun_ = 0;     // As in SavePoll.
   std::atomic<int64_t> quota_left_ = 0;       // The threads count it down.
   std::atomic<bool> has_begun_item_ = false;  // In this phase.
-  /// As of the last poll. So an item of any other machine costs no further call into the worker.
-  std::atomic<bool> is_slow_ = false;
-  bool has_handed_back_ = false;
-  std::mutex handed_back_mutex_;    // Needless while no thread holds the gate.
+  /// As of the last poll. So an item of any other worker costs no further call into the worker.
+  std::atomic<bool> is_behind_ = false;
+  std::atomic<bool> has_other_machines_ = false;  // Otherwise items are not timed.
+  ItemClocks clocks_;
+  std::chrono::duration<double> usual_item_time_{};
+  Duration poll_time_{};          // How long polls have lately taken, at most.
+  std::mutex handed_back_mutex_;  // Needless while no thread holds the gate.
+  /// Each does so only once, or an item that nobody steals would never end.
+  std::set<int> threads_that_handed_back_;
   std::vector<Range> handed_back_;  // In this phase.
   std::optional<Phase> phase_;      // The same for all attempts, since an item may outlast one.
 };

@@ -364,6 +364,12 @@ void SaveGate::reopen() {
   admit_waiting_threads();
 }
 
+bool SaveGate::is_held() const {
+  const Lock lock(mutex_);
+  throw_if_failed();
+  return std::ranges::any_of(threads_, [](const Thread& thread) { return thread.holds.load(); });
+}
+
 std::vector<uint64_t> SaveGate::close() {
   Lock lock(mutex_);
   state_ = State::closing;
@@ -375,9 +381,9 @@ std::vector<uint64_t> SaveGate::close() {
   return items_under_way();
 }
 
-void SaveGate::hand_back_items() {
+void SaveGate::set_hand_back(int index, bool should_hand_back) {
   const Lock lock(mutex_);
-  for (Thread& thread : threads_) thread.should_hand_back = thread.item.has_value();
+  threads_[index].should_hand_back = should_hand_back && threads_[index].item.has_value();
 }
 
 void SaveGate::run_before_sync(const std::function<void()>& before_sync) {

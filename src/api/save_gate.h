@@ -92,6 +92,8 @@ class SaveGate {
   /// Call it after an item has returned or thrown. Returns whether the item was handed back, and
   /// then holds the gate. Throws EpochAborted if the item has gone on to write in spite of that.
   bool was_handed_back();
+  /// Of this thread's item, which must hold the gate. Writes that may be repeated count too.
+  static bool has_written_in_epoch() { return t_thread->has_written_in_epoch; }
   void end_item();
   /// There is no item left for this thread in this phase.
   void note_ran_out();
@@ -117,10 +119,13 @@ class SaveGate {
   /// From `time` on, no thread leaves an overlap or a safepoint, until `reopen` or `begin_phase`.
   void pause_at(Time time);
   void reopen();
+  /// Whether `close` would have to wait just now.
+  bool is_held() const;
   /// Waits until no thread holds the gate, and returns the items that are under way.
   std::vector<uint64_t> close();
-  /// Hands back the items that are under way, as far as they reach a safepoint while clean.
-  void hand_back_items();
+  /// Whether to hand back the item that the thread of this index runs, if it reaches a safepoint
+  /// while it is clean.
+  void set_hand_back(int index, bool should_hand_back);
   /// Runs the program's `before_sync`, with the gate closed. Throws EpochAborted if a helper had to
   /// be let in meanwhile, which may have worked for an item that is under way.
   void run_before_sync(const std::function<void()>& before_sync);

@@ -21,5 +21,5 @@ ea_library(metadata
   DEPENDS ea_ledger_record ea_ownership ea_store)
 
 ea_library(collectives
-  SOURCES collectives/barrier.cc collectives/changes.cc collectives/save_poll.cc
+  SOURCES collectives/barrier.cc collectives/changes.cc collectives/pace.cc collectives/save_poll.cc
   DEPENDS ea_metadata ea_rpc)

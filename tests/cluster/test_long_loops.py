@@ -28,6 +28,24 @@ def test_a_loop_saves_before_too_many_items_have_begun(make_store, room, deaths)
     assert ("rolling back" in job.stderr) == (deaths > 0)
 
 
+def test_the_room_between_saves_goes_to_the_workers_that_use_it(make_store):
+    make_store(workers=2).passes("Driven.TheRoomBetweenSavesGoesToTheWorkersThatUseIt",
+                                 "--threads", 1, "--save-interval", 1000)
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize("writes, thieves", [(0, 0), (0, 1), (1, 0)])
+def test_a_slow_machine_hands_back_its_item(make_store, writes, thieves):
+    make_store(machines=4).passes("Driven.ASlowMachineHandsBackItsItem", "--threads", 1,
+                                  writes=writes, thieves=thieves)
+
+
+@pytest.mark.sanitize
+def test_a_save_that_waits_for_one_worker_does_not_stop_the_others(make_store):
+    make_store().passes("Driven.ASaveThatWaitsForOneWorkerDoesNotStopTheOthers",
+                        "--threads", 1, "--save-interval", "20ms")
+
+
 @pytest.mark.sanitize
 def test_a_resumed_run_does_only_the_unfinished_items(make_store):
     store = make_store()

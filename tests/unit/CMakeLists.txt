@@ -73,7 +73,8 @@ ea_test(inspection_test COMPUTES SOURCES inspection/disk_audit_test.cc inspectio
 ea_test(updates_test COMPUTES SOURCES data/accumulate/updates_test.cc DEPENDS ea_accumulate)
 ea_test(stealing_test SOURCES data/stealing/assignment_test.cc data/stealing/victims_test.cc
         DEPENDS ea_stealing)
-ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/save_poll_test.cc
+ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/pace_test.cc
+        commit/save_poll_test.cc
         DEPENDS ea_commit)
 ea_test(setup_test SOURCES worker/setup_test.cc DEPENDS ea_worker)
 ea_test(monitoring_test SOURCES monitoring/monitoring_test.cc DEPENDS ea_display ea_recorder)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/collectives/pace.h"
+
 namespace epocharray {
 namespace {
 
@@ -34,8 +36,10 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_is_awaited(into.is_awaited() || other.is_awaited());
   into.set_aborts_per_s(std::max(into.aborts_per_s(), other.aborts_per_s()));
   into.set_items_begun(into.items_begun() + other.items_begun());
-  into.set_idle_threads(into.idle_threads() + other.idle_threads());
   into.set_has_handed_back(into.has_handed_back() || other.has_handed_back());
+  into.set_is_unready(into.is_unready() || other.is_unready());
+  into.set_items_waiting(into.items_waiting() + other.items_waiting());
+  combine(*into.mutable_pace(), other.pace());
   into.set_threads(into.threads() + other.threads());
   into.set_cores(into.cores() + other.cores());
   into.set_phase_s(into.phase_s() + other.phase_s());
@@ -65,11 +69,6 @@ bool is_save_due(const wire::SavePoll& all) {
   if (all.is_recovering()) return false;
   return all.needs_room() || all.is_awaited() || all.has_handed_back() || is_overdue(all) ||
          idle_seconds_of_save(all) <= worth_of_save_s(all);
-}
-
-/// Workers that have used up their quotas are idle too, but only until the save.
-bool is_at_tail(const wire::SavePoll& all) {
-  return !all.needs_room() && 2 * static_cast<double>(all.idle_threads()) >= all.threads();
 }
 
 /// Each worker counts with one item more, so one that has begun none can work its way back.

@@ -18,9 +18,6 @@ double idle_seconds_of_save(const wire::SavePoll& all);
 /// after 30 s at the latest, unless long items keep every save waiting.
 bool is_save_due(const wire::SavePoll& all);
 
-/// Whether most threads have nothing left to do in this loop.
-bool is_at_tail(const wire::SavePoll& all);
-
 /// How many items a worker may begin until the next save, of the `room` that all `workers` have
 /// together. Each may begin one. The rest is divided by the `items_begun` in the last poll, so that
 /// a slow worker does not keep room for which the others wait.

@@ -28,6 +28,7 @@ constexpr uint64_t kLastItems = 3;
 constexpr int kWaitOverPause = 8;
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 200ms;
+constexpr Duration kLeastGrace = 20ms;
 
 Duration pause_after(Duration waited) {
   return std::clamp(waited / kWaitOverPause, kShortestPause, kLongestPause);
@@ -44,6 +45,7 @@ void WorkQueue::open(Assignment assignment) {
   exhausted_ = has_told_end_ = is_withdrawn_ = waits_for_cores_ = false;
   waiting_since_.reset();
   yielding_since_.reset();
+  is_behind_.reset();
   takes_ = taken_ = withdrawn_ = 0;
   finished_before_ = assignment.finished_before;
   ++loop_;
@@ -122,40 +124,53 @@ Task<bool> WorkQueue::wait_for_core() {
   co_return false;
 }
 
-/// Only workers that are not slow count, and those never wait for a slow one. So some worker always
-/// goes on.
+/// A worker counts as idle while it waits here, so some worker always goes on. One that has no
+/// items waits only while others have, since it may catch up and steal those.
 Task<bool> WorkQueue::wait_for_thieves() {
-  if (peers_.is_slow(peers_.self()) && !items_.empty()) {
-    std::vector<WorkerId> thieves = counterparts_of(peers_.roster(), peers_.self());
-    std::erase_if(thieves, [this](WorkerId thief) { return peers_.is_slow(thief); });
-    if (!yielding_since_) yielding_since_ = context_.loop.now();
-    const QueueSizes found = co_await poll(std::move(thieves));
-    if (found.at_work > 0 && yielding_since_) {
-      co_await sleep(context_.loop, pause_after(context_.loop.now() - *yielding_since_));
-      co_return false;
-    }
-  }
-  co_return true;
+  if (!is_behind() || (exhausted_ && items_.empty())) co_return true;
+  if (!yielding_since_) yielding_since_ = context_.loop.now();
+  const QueueSizes found = co_await poll(counterparts_of(peers_.roster(), peers_.self()));
+  if (found.at_work == 0 || !yielding_since_ || (items_.empty() && found.most_items == 0))
+    co_return true;
+  co_await sleep(context_.loop, pause_after(context_.loop.now() - *yielding_since_));
+  co_return false;
+}
+
+Task<bool> WorkQueue::put_back(uint64_t item) {
+  items_.push_back({item, item + 1});
+  --taken_;
+  --takes_;
+  const QueueSizes found = co_await poll(counterparts_of(peers_.roster(), peers_.self()));
+  const auto is_it = [=](Range range) { return range.begin == item && range.size() == 1; };
+  co_return found.at_work > 0 || std::erase_if(items_, is_it) == 0;
 }
 
 /// An item that is stolen from another machine brings its blocks over the network. Its output then
 /// lies apart from that of the adjacent items, which costs traffic in every later pass. So a thief
 /// asks its own machine first. And while its own machine's cores are busy anyway, it does not take
-/// the last item of another machine's worker, unless that is slow. A slow machine takes none.
+/// the last item of another machine's worker, unless that is slow or waits for a thief.
+///
+/// A thief usually takes half of a queue, and others then steal from the thief. But in a large job
+/// those that know the thief may have given up by then. So the victim keeps shares for as many more
+/// thieves as this one has found without items.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
-  QueueSizes found = co_await poll(neighbours_of(roster, peers_.self()));
-  if (found.most_items == 0 && !peers_.is_slow(peers_.self())) {
+  QueueSizes found;
+  int rivals = 0;
+  if (!is_behind_.value_or(false)) found = co_await poll(neighbours_of(roster, peers_.self()));
+  if (found.most_items == 0 && !is_behind()) {
     const uint64_t least_items =
         !waits_for_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
-    found = co_await poll(counterparts_of(roster, peers_.self()));
-    if (found.most_items > 0 && found.most_items < least_items && !peers_.is_slow(found.fullest))
-      found = {};
+    std::vector<WorkerId> victims = counterparts_of(roster, peers_.self());
+    const bool asks_all = std::ssize(victims) + 1 == roster.machines();
+    found = co_await poll(std::move(victims), least_items);
+    if (found.most_items < least_items && !found.is_fullest_waiting) found = {};
+    if (!asks_all) rivals = found.without_items;
   }
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
-  const Answer answer = co_await ask(found.fullest, false);
+  const Answer answer = co_await ask(found.fullest, false, rivals);
   const std::string& stolen_items = answer.head.stolen().items();
   for (RunReader reader(stolen_items); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
@@ -172,29 +187,45 @@ bool WorkQueue::is_crowded(int workers_at_work, int threads_per_core) const {
   return workers_at_work * settings.threads >= threads_per_core * settings.cores;
 }
 
-Task<WorkQueue::QueueSizes> WorkQueue::poll(std::vector<WorkerId> victims) {
+/// A thief that has found a queue of `enough` items does not wait long for the slowest answers.
+Task<WorkQueue::QueueSizes> WorkQueue::poll(std::vector<WorkerId> victims,
+                                            std::optional<uint64_t> enough) {
+  const Time began = context_.loop.now();
   QueueSizes sizes;
   TaskGroup questions(context_.loop);
   for (const WorkerId victim : victims) questions.spawn(add_to(sizes, victim));
+  if (enough) {
+    co_await questions.wait(victims.size() / 2);
+    const Duration grace = std::max(context_.loop.now() - began, kLeastGrace);
+    co_await questions.wait_for(grace);
+    while (sizes.most_items < *enough && !sizes.is_fullest_waiting &&
+           sizes.answers < std::ssize(victims))
+      co_await questions.wait(victims.size() - sizes.answers - 1);
+    co_return sizes;
+  }
   co_await questions.wait();
   co_return sizes;
 }
 
 Task<> WorkQueue::add_to(QueueSizes& sizes, WorkerId victim) {
-  const Answer answer = co_await ask(victim, true);
+  const Answer answer = co_await ask(victim, true, 0);
   const wire::Stolen& state = answer.head.stolen();
+  ++sizes.answers;
   if (!state.is_idle()) ++sizes.at_work;
+  if (state.count() == 0) ++sizes.without_items;
   if (state.is_idle() && state.count() > 0) ++sizes.waiting_with_items;
-  const bool wins_tie = state.count() > 0 && peers_.is_slow(victim);
-  if (state.count() + (wins_tie ? 1 : 0) <= sizes.most_items) co_return;
+  const bool is_waiting = state.count() > 0 && (state.is_idle() || peers_.is_slow(victim));
+  if (state.count() + (is_waiting ? 1 : 0) <= sizes.most_items) co_return;
   sizes.fullest = victim;
   sizes.most_items = state.count();
+  sizes.is_fullest_waiting = is_waiting;
 }
 
-Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
+Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count, int rivals) {
   wire::Request request;
   request.mutable_steal()->set_loop(loop_);
   request.mutable_steal()->set_only_count(only_count);
+  request.mutable_steal()->set_rivals(rivals);
   request.mutable_steal()->set_accumulations(accumulations_);
   return peers_.call(victim, std::move(request));
 }
@@ -218,7 +249,7 @@ Task<> WorkQueue::answer(Incoming call) {
                                       yielding_since_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
-    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());
+    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_share(steal.rivals()));
   }
   call.reply(std::move(reply));
 }
@@ -244,11 +275,12 @@ uint64_t WorkQueue::size() const {
   return size;
 }
 
-/// Gives away the back half of the queue, so that this worker's prefetches for the front stay
+/// Gives away the back of the queue, so that this worker's prefetches for the front stay
 /// useful.
-std::string WorkQueue::give_half() {
+std::string WorkQueue::give_share(uint64_t rivals) {
   std::vector<Range> given;
-  for (uint64_t wanted = (size() + 1) / 2; wanted > 0 && given.size() < kMaxRunsToGive;) {
+  for (uint64_t wanted = (size() + rivals + 1) / (rivals + 2);
+       wanted > 0 && given.size() < kMaxRunsToGive;) {
     Range& last = items_.back();
     const uint64_t count = std::min(wanted, last.size());
     given.push_back({last.end - count, last.end});
@@ -256,10 +288,9 @@ std::string WorkQueue::give_half() {
     wanted -= count;
     if (last.empty()) items_.pop_back();
   }
+  std::ranges::sort(given, {}, &Range::begin);  // An item that was put back may be out of order.
   RunWriter runs;
-  for (auto range = given.rbegin(); range != given.rend(); ++range) {
-    runs.add(Run{range->begin, range->end});
-  }
+  for (const Range range : given) runs.add(Run{range.begin, range.end});
   return runs.finish();
 }
 

@@ -50,10 +50,17 @@ class WorkQueue {
   /// of its last few items nor steals. A slow machine then has few items under way when the fast
   /// machines run out of work, and they can steal the rest.
   Task<bool> wait_for_core();
-  /// The same for any items, on a slow machine. That leaves its items to the workers that may steal
-  /// them, for as long as one of those is at work. Only a loop whose workers all go on to its end
-  /// may call this.
+  Weights::Machine own_weight() const { return peers_.machine_of(peers_.self()); }
+  /// A worker that is *behind* is too slow for what is left of the loop, and steals nothing. Until
+  /// this is called in a loop, that goes by the machine's weight.
+  void set_behind(bool is_behind) { is_behind_ = is_behind; }
+  /// Like `wait_for_core`, for any items. A worker that is behind leaves its items to the workers
+  /// that may steal them, for as long as one of those is at work. Only a loop whose workers all go
+  /// on to its end may call this.
   Task<bool> wait_for_thieves();
+  /// Takes back an item that was begun here, and has left nothing behind in this epoch. Returns
+  /// false if no thief would come for it.
+  Task<bool> put_back(uint64_t item);
 
   Task<> answer(Incoming call);
 
@@ -70,18 +77,22 @@ class WorkQueue {
   struct QueueSizes {
     WorkerId fullest = WorkerId::none;
     uint64_t most_items = 0;
+    bool is_fullest_waiting = false;
     int at_work = 0;
     int waiting_with_items = 0;
+    int answers = 0;
+    int without_items = 0;
   };
 
   /// The item at position `place` of the queue, counted from 0.
   std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
-  Task<QueueSizes> poll(std::vector<WorkerId> victims);
+  bool is_behind() const { return is_behind_.value_or(peers_.is_slow(peers_.self())); }
+  Task<QueueSizes> poll(std::vector<WorkerId> victims, std::optional<uint64_t> enough = {});
   Task<> add_to(QueueSizes& sizes, WorkerId victim);
   bool is_crowded(int workers_at_work, int threads_per_core) const;
-  Task<Answer> ask(WorkerId victim, bool only_count);
-  std::string give_half();
+  Task<Answer> ask(WorkerId victim, bool only_count, int rivals);
+  std::string give_share(uint64_t rivals);
 
   Context& context_;
   Peers& peers_;
@@ -101,6 +112,7 @@ class WorkQueue {
   bool waits_for_cores_ = false;       // The loop calls `wait_for_core`.
   std::optional<Time> waiting_since_;  // Since when this worker has waited for a core.
   std::optional<Time> yielding_since_;  // Likewise for thieves.
+  std::optional<bool> is_behind_;
   Signal changed_;
 };
 

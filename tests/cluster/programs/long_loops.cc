@@ -1,9 +1,11 @@
 // Job::for_each, which saves its work as it goes.
+#include <absl/cleanup/cleanup.h>
 #include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <chrono>
 #include <csignal>
+#include <ctime>
 #include <filesystem>
 #include <future>
 #include <numeric>
@@ -139,6 +141,79 @@ TEST(Driven, ALongLoopSavesBeforeTooManyItemsHaveBegun) {
   }
   job.phase("check", [&](Phase&) {
     for (uint64_t item = 0; item < runs.size(); ++item) EXPECT_EQ(runs.get(item), 1) << item;
+  });
+}
+
+/// The last worker is slow, so the others need its part of the room.
+TEST(Driven, TheRoomBetweenSavesGoesToTheWorkersThatUseIt) {
+  constexpr uint64_t kRoomEach = 8;
+  Job job = Job::join();
+  const bool is_slow = job.rank() == job.size() - 1;
+  const uint64_t room = kRoomEach * job.size();
+  const auto describe = [&] {
+    return Items{.count = kItems, .most_begun = [&](uint64_t saved) { return saved + room; }};
+  };
+  const auto body = [&](Phase& phase, uint64_t) {
+    std::this_thread::sleep_for(is_slow ? 100ms : 2ms);
+    phase.sum("items", 1);
+    phase.sum("items of the first", job.rank() == 0 ? 1 : 0);
+  };
+  int64_t items = 0, most_of_first = 0;
+  for (const Results& results : job.for_each("count", describe, body)) {
+    EXPECT_LE(results.integer("items"), room);
+    items += results.integer("items");
+    most_of_first = std::max(most_of_first, results.integer("items of the first"));
+  }
+  EXPECT_EQ(items, kItems);
+  EXPECT_GT(most_of_first, kRoomEach);
+}
+
+/// The last worker's first item gets no CPU time, and ends only by being handed back. With WRITES
+/// it has written by then. With THIEVES the others go on until it has been.
+TEST(Driven, ASlowMachineHandsBackItsItem) {
+  Job job = Job::join();
+  const Words runs = job.array<uint64_t>("runs", kItems / 8);
+  const Words marks = job.array<uint64_t>("marks", runs.size());
+  const bool is_slow = job.rank() == job.size() - 1;
+  const auto body = [&](Phase& phase, uint64_t item) {
+    phase.sum("items", 1);
+    if (parameter("WRITES")) Phase::repeatable([&] { marks.set(item, job.rank() + 1); });
+    if (is_slow && is_first_time("stuck")) {
+      const absl::Cleanup tell = [] { raise_flag("handed back"); };
+      for (;; std::this_thread::sleep_for(20ms)) Phase::safepoint();
+    }
+    if (item == 0 && parameter("THIEVES")) wait_for_flag("handed back");
+    for (const std::clock_t began = std::clock(); std::clock() < began + CLOCKS_PER_SEC / 50;) {
+    }
+    runs.set(item, runs.get(item) + 1);
+  };
+  const auto describe = [&] { return Items{.count = runs.size(), .may_hand_back = true}; };
+  int64_t items = 0;
+  for (const Results& save : job.for_each("count", describe, body)) items += save.integer("items");
+  EXPECT_EQ(items, runs.size());
+  job.phase("check", [&](Phase&) {
+    for (uint64_t item = 0; item < runs.size(); ++item) EXPECT_EQ(runs.get(item), 1) << item;
+  });
+  EXPECT_EQ(job.counters().at("items_handed_back"), is_slow ? 1 : 0);
+  EXPECT_EQ(job.counters().at("aborts"), 0);
+}
+
+/// A save is due at once, but the last worker's item can't be suspended. It ends only once the
+/// first worker has run half of its own items.
+TEST(Driven, ASaveThatWaitsForOneWorkerDoesNotStopTheOthers) {
+  Job job = Job::join();
+  const Words runs = job.array<uint64_t>("runs", kItems);
+  const uint64_t share = kItems / job.size();
+  const auto body = [&](Phase&, uint64_t item) {
+    runs.set(item, runs.get(item) + 1);
+    if (item == kItems - share) wait_for_flag("went on");
+    if (item == share / 2) raise_flag("went on");
+    std::this_thread::sleep_for(5ms);
+  };
+  const auto describe = [] { return Items{kItems}; };
+  job.for_each("count", describe, body);
+  job.phase("check", [&](Phase&) {
+    for (uint64_t item = 0; item < kItems; ++item) EXPECT_EQ(runs.get(item), 1) << item;
   });
 }
 

@@ -4,7 +4,7 @@ ea_test(sim_directed_test COMPUTES SHARDS 6
         checkpoints_test.cc derived_test.cc drains_test.cc membership_test.cc
         reads_test.cc reopen_test.cc repair_test.cc replay_test.cc retries_test.cc recovery_test.cc script.cc
         early_suspicion_test.cc failures_test.cc full_disks_test.cc
-        runs_test.cc scrub_test.cc sharing_test.cc
+        runs_test.cc scrub_test.cc sharing_test.cc stealing_test.cc
         racks_test.cc sickness_test.cc moves_test.cc queues_test.cc resends_test.cc
         weights_test.cc writes_test.cc DEPENDS ea_sim_job)
 

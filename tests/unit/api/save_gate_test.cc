@@ -278,7 +278,7 @@ TEST_F(SaveGateTest, OnlyACleanItemIsHandedBackAndItMayNotWriteAfterwards) {
                 EXPECT_THROW(gate.was_handed_back(), EpochAborted);
               })});
   begun.wait();
-  gate.hand_back_items();
+  for (int thread = 0; thread < 4; ++thread) gate.set_hand_back(thread, true);
   told.count_down();
   finish();
 }

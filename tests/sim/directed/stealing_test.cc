@@ -1,0 +1,57 @@
+// Thieves in jobs whose machines are many, or slow to answer.
+#include "sim/directed/script.h"
+
+namespace epocharray::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kItemsPerMachine = 24;
+constexpr Duration kItemTime = 500ms;
+
+/// Runs one loop, and returns when each machine has ended its last item, from the loop's beginning.
+std::vector<Duration> ends_of_loop(int machines, const std::function<Duration(int)>& item_time,
+                                   const std::function<void(Script&)>& trouble) {
+  std::vector<Duration> ends(machines);
+  const Body loop = [&](Client& client) -> Task<> {
+    const Time began = client.loop().now();
+    const int machine = client.rank_info().machine;
+    co_await client.open_loop(machines * kItemsPerMachine, nullptr);
+    for (;;) {
+      const std::optional<uint64_t> item = co_await client.take_item();
+      if (!item) co_return;
+      co_await sleep(client.loop(), item_time(machine));
+      ends[machine] = client.loop().now() - began;
+    }
+  };
+  Scenario scenario;
+  scenario.machines.assign(machines, 1);
+  scenario.failure_timeout = 20s;
+  Script script(scenario, {do_nothing, loop, do_nothing});
+  script.run_to_epoch(1);
+  trouble(script);
+  EXPECT_EQ(script.finish()["aborts"], 0);
+  return ends;
+}
+
+// A thief that took half would be left alone with it, since its own thieves have given up.
+TEST(Stealing, InALargeJobAllThievesOfAMachineShareItsItems) {
+  const auto item_time = [](int machine) -> Duration {
+    return machine == 7 ? 30s : kItemTime + machine % 5 * 2ms;
+  };
+  std::vector<Duration> ends = ends_of_loop(64, item_time, [](Script&) {});
+  ends.erase(ends.begin() + 7);
+  EXPECT_LT(std::ranges::max(ends), (kItemsPerMachine + 4) * kItemTime);
+}
+
+TEST(Stealing, AThiefThatHasFoundItemsDoesNotWaitForTheSlowestAnswer) {
+  const auto item_time = [](int machine) -> Duration { return machine == 0 ? 1ms : kItemTime; };
+  const std::vector<Duration> ends = ends_of_loop(8, item_time, [](Script& script) {
+    script.cluster.links.set_extra_delay(script.machine(7).id, 300ms);
+  });
+  // The quick machine needs some twenty steals to take nearly all items.
+  EXPECT_LT(ends[0], 5 * kItemTime);
+}
+
+}  // namespace
+}  // namespace epocharray::sim

@@ -216,31 +216,45 @@ uint32_t guess_columns(std::span<const std::byte> block, double least_saving) {
 /// bit, which may be a float's sign. That suits a column that holds one number. The second is the
 /// bits that all of its words have set. That suits a column of several small fields.
 void measure(const std::byte* block, size_t tiles, Columns& columns) {
-  const size_t row_bytes = columns.count * kWordBytes;
-  for (size_t column = 0; column < columns.count; column += kLanes) {
-    const auto for_each_row = [&](auto visit) {
-      const std::byte* row = block + column * kWordBytes;
-#pragma GCC unroll 8
-      for (size_t left = tiles * kTileRows; left > 0; --left, row += row_bytes) {
-        Vector words;
-        load(words, row);
-        visit(words);
-      }
-    };
+  const size_t row_bytes = columns.count * kWordBytes, tile_bytes = columns.tile_bytes();
+  const size_t groups = columns.count / kLanes;
+  struct Seen {
     Vector least = ~Vector{}, in_all = ~Vector{}, in_any{}, above_least{};
-    for_each_row([&](const Vector& words) {
-      const Vector magnitudes = words & uint32_t{INT32_MAX};
-      least = magnitudes < least ? magnitudes : least;
-      in_all &= words;
-      in_any |= words;
-    });
-    for_each_row([&](const Vector& words) { above_least |= words - least; });
-    for (size_t lane = 0; lane < kLanes; ++lane) {
-      const uint32_t varying = in_any[lane] ^ in_all[lane];
-      const bool is_number = std::popcount(above_least[lane]) < std::popcount(varying);
-      columns.bases[column + lane] = is_number ? least[lane] : in_all[lane];
-      columns.masks[column + lane] = is_number ? above_least[lane] : varying;
+  };
+  Seen of_group[kMaxGroups];
+  // It goes tile by tile, so that the block comes from memory once, and in order.
+  const auto for_each_row = [&](auto visit) {
+    constexpr size_t kBytesAhead = 4 << 10;
+    for (size_t start = 0; start < tiles * tile_bytes; start += tile_bytes) {
+      const std::byte* ahead = block + std::min(start + kBytesAhead, (tiles - 1) * tile_bytes);
+      for (size_t group = 0; group < groups; ++group) {
+        Seen seen = of_group[group];
+        const std::byte* row = block + start + group * kVectorBytes;
+#pragma GCC unroll 8
+        for (size_t number = 0; number < kTileRows; ++number, row += row_bytes) {
+          if (number % 2 == 0) __builtin_prefetch(std::exchange(ahead, ahead + 2 * kVectorBytes));
+          Vector words;
+          load(words, row);
+          visit(seen, words);
+        }
+        of_group[group] = seen;
+      }
     }
+  };
+  for_each_row([](Seen& seen, const Vector& words) {
+    const Vector magnitudes = words & uint32_t{INT32_MAX};
+    seen.least = magnitudes < seen.least ? magnitudes : seen.least;
+    seen.in_all &= words;
+    seen.in_any |= words;
+  });
+  for_each_row([](Seen& seen, const Vector& words) { seen.above_least |= words - seen.least; });
+  for (size_t column = 0; column < columns.count; ++column) {
+    const Seen& seen = of_group[column / kLanes];
+    const size_t lane = column % kLanes;
+    const uint32_t varying = seen.in_any[lane] ^ seen.in_all[lane];
+    const bool is_number = std::popcount(seen.above_least[lane]) < std::popcount(varying);
+    columns.bases[column] = is_number ? seen.least[lane] : seen.in_all[lane];
+    columns.masks[column] = is_number ? seen.above_least[lane] : varying;
   }
 }
 
@@ -339,6 +353,14 @@ void unpack(const std::byte* planes, size_t tiles, const Columns& columns, std::
   while (tiles > 0) unpack_last(std::type_identity<Words>{});
 }
 
+size_t count_planes(const Columns* columns) {
+  size_t planes = 0;
+  for (size_t column = 0; column < columns->count; ++column) {
+    planes += std::popcount(columns->masks[column]);
+  }
+  return planes;
+}
+
 /// `flatten` inlines all that `kernel` calls, and so compiles it for this function's processors.
 template <auto kernel, class... Arguments>
 [[gnu::flatten]] auto for_any_processor(Arguments... arguments) {
@@ -361,9 +383,11 @@ template <auto kernel, class... Arguments>
 }  // namespace
 
 size_t Columns::packed_tile_bytes() const {
-  size_t planes = 0;
-  for (size_t column = 0; column < count; ++column) planes += std::popcount(masks[column]);
-  return planes * kWordBytes;
+#ifdef __x86_64__
+  // Otherwise each count is a call into libgcc.
+  if (__builtin_cpu_supports("avx2")) return with_avx2<count_planes>(this) * kWordBytes;
+#endif
+  return count_planes(this) * kWordBytes;
 }
 
 std::vector<Kernels> supported_kernels() {

@@ -41,6 +41,20 @@ The first three were measured in one build, and told apart by their mappings.
 | 600,000 points in 16 MiB: in a box at 1e-4; open at 1e-5 | 59; 55 | 46; 43 |
 | ... in a box at 1e-5 | over 80 | **74** |
 
+## Claims beside a tiny cache
+
+`test_memory_stays_bounded_under_millions_of_scattered_claims` later failed once too, with 36.4 MiB against 36, beside a cache of 4 MiB. Of that, 22.3 were mapped code and 7.7 two arenas of the heap,
+whose live peak was 6.8: the claims' tables, and the Outbox, which is sized from them. Those had 4 MiB whatever the cache. Below 16 MiB of cache they now get a quarter of it, and at least 1.5 MiB.
+
+| Peak, MiB | |
+|---|---|
+| Before | 35.2, 35.6 |
+| Only a smaller Outbox | 34.3, 34.8 |
+| Linking with `--gc-sections`, but without `-ffunction-sections` | 35.8 |
+| **Smaller tables, and so a smaller Outbox** | 33.1, 32.9, in the same time |
+
+One arena gained 1 MiB, and a fixed threshold of 128 KiB for `mmap` 2. But the library leaves `malloc`'s settings to its program.
+
 ## What lost
 
 - **A lone solver's 5 MiB of pools out of a cache of 32 MiB**, and not an eighth of that cache. It gained about 1.5 MiB, but the small main job read 610 bytes a point in place of 510.

@@ -33,6 +33,13 @@ uint64_t claims_share(const Settings& settings) {
   return settings.cache_bytes < kLargeCacheBytes ? 0 : settings.cache_bytes / 64;
 }
 
+/// The claims' tables and the Outbox take this much outside the budget, and the heap's holes add
+/// half as much again. That must not dwarf a tiny cache.
+uint64_t unpaid_claim_bytes(const Settings& settings) {
+  constexpr uint64_t kLeastBytes = 3 << 19;
+  return std::min(settings.claim_bytes, std::max(kLeastBytes, settings.cache_bytes / 4));
+}
+
 /// Each row of the directory describes one extent in 512 bytes.
 constexpr uint64_t kCacheBytesPerDirectoryRow = 64 << 10;
 constexpr uint64_t kLeastDirectoryRows = 256;
@@ -94,7 +101,7 @@ uint64_t store_table_bytes(const Settings& settings) {
 }
 
 Memory::Memory(Context& context, uint32_t block_bytes, SharedMemory& shared, uint64_t process)
-    : claim_bytes(context.settings.claim_bytes + claims_share(context.settings)),
+    : claim_bytes(unpaid_claim_bytes(context.settings) + claims_share(context.settings)),
       outgoing(reserve(context, block_bytes, outgoing_divisor(context.settings), 256,
                        Per::further_thread)),
       incoming(reserve(context, block_bytes, 48, 128, Per::further_thread)),

@@ -181,6 +181,7 @@ std::shared_ptr<JobOptions> add_job_options(CLI::App& app, const ClusterDefaults
   if (defaults.machines) options->default_machines = defaults.machines;
   if (defaults.cache_bytes) options->worker.cache_bytes = defaults.cache_bytes;
   options->fits_cache_to_host = defaults.cache_bytes == 0;
+  options->wanted_cache_bytes = defaults.wanted_cache_bytes;
   options->worker.threads = defaults.threads;
   options->worker.block_bytes = defaults.block_bytes;
 

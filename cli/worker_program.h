@@ -19,6 +19,7 @@ struct ClusterDefaults {
   bool needs_store = false;
   /// The command is a long computation: it gets workers for all cores, and prints how many it has.
   bool takes_whole_host = false;
+  uint64_t wanted_cache_bytes = 0;  ///< As in JobOptions.
 };
 
 /// Adds --workers, --machines, --cache, --dir and the like. The action calls `worker_main` if this

@@ -16,6 +16,9 @@ namespace {
 using namespace trees;
 using gravity::Totals;
 
+/// One such cache holds a million bodies, which then stay in memory (journal/resident-runs.md).
+constexpr uint64_t kWantedCacheBytes = 1 << 30;
+
 struct Options {
   NbodyTask task;
   bool json = false;
@@ -116,13 +119,14 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   app.add_option("--step-accuracy", task.step_accuracy,
                  "A body's step is at most sqrt(2 x this x softening / acceleration)")
       ->default_str(fmt::format("{}", gravity::Physics().step_accuracy));
-  // It saves most of the forces beside a few hard orbits. It is off because a global step may keep
-  // the energy better (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
+  // It gains nothing over the default, and is off since it refuses a run without an end. Use it to
+  // be sure that a resumed run has such steps (journal/individual-steps.md).
   app.add_flag("--individual-steps", task.individual_steps,
-               "On the way to an end, each body takes its own steps: faster beside a few "
-               "hard orbits");
+               "On the way to an end, each body takes its own steps, as it does by default");
+  // Beside a hard orbit, it keeps the other bodies' energy better. It is off since it takes up to
+  // 100 times as many forces. Use it to check a result (journal/individual-steps.md).
   app.add_flag("--global-step", task.global_step,
-               "All bodies take the shortest step that any needs, as they do by default");
+               "All bodies take the shortest step that any needs");
   // This gains plain Newtonian steps in a box with a cosmology (not measured). It is off since such
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
@@ -151,7 +155,7 @@ Action define_nbody(CLI::App& app) {
   app.add_option("-o,--output", task.output.name,
                  "A .h5, .npy, .fits or .csv file for the final points");
   app.add_option("--snapshot-every", task.snapshot_every,
-                 "Also write OUTPUT_STEP.EXT after every so many steps")
+                 "Also write OUTPUT_STEP.EXT after every so many steps of all bodies")
       ->check(not_negative());
   app.add_option("--snapshot-at", task.snapshot_at,
                  "Also write OUTPUT_tTIME.EXT at these times, or OUTPUT_zREDSHIFT.EXT at these "
@@ -184,7 +188,8 @@ Action define_nbody(CLI::App& app) {
       "         epocharray nbody sphere.npy --until 3 --softening 0.02 -o end.npy\n"
       "         epocharray nbody ics.hdf5 --to-redshift 0 --softening 40 --snapshot-at 2,1 -o "
       "z0.hdf5");
-  return worker_program(app, {.takes_whole_host = true}, [options] { return run(*options); });
+  return worker_program(app, {.takes_whole_host = true, .wanted_cache_bytes = kWantedCacheBytes},
+                        [options] { return run(*options); });
 }
 
 }  // namespace epocharray::cli

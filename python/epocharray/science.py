@@ -164,8 +164,8 @@ def nbody(bodies: Any, *, steps: Optional[int] = None, dt: Any = None, softening
     help(epocharray.science) for what the bodies may be, and for the other options.
 
     The run ends after `steps`, or at the time `until`, or at `to_redshift` if the bodies are a
-    cosmological snapshot. Without `dt`, the accelerations choose the steps. All bodies take the
-    same, unless `individual_steps` is true. `snapshot_at` lists times, or redshifts, at
+    cosmological snapshot. Without `dt`, the accelerations choose the steps. On the way to an end
+    each body takes its own, unless `global_step` is true. `snapshot_at` lists times, or redshifts, at
     which the bodies are also written beside the `output`. Snapshots replace those of another run
     only if `overwrite` is true. docs/nbody.md has more.
 

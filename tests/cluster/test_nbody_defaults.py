@@ -47,15 +47,17 @@ def test_a_figure_eight_within_a_cluster_stays_bound(nbody, folder):
     assert np.linalg.norm(triple - triple.mean(axis=0), axis=1).max() < 1.2 * size
 
 
-@pytest.mark.parametrize("first, other", [(("--individual-steps",), "--global-step"),
-                                          ((), "--individual-steps")])
+@pytest.mark.parametrize("first, other", [((), "--global-step"),
+                                          (("--individual-steps",), "--global-step"),
+                                          (("--global-step",), "--individual-steps")])
 def test_a_resume_keeps_the_steps_of_its_run(nbody, folder, first, other):
     np.save(folder / "in.npy", plummer(20))
     options = ("in.npy", "--softening", 0.1, "-o", "out.npy", *STORE, "--resume", "--until")
     nbody(*options, 1, *first).succeeds()
     assert f"leave out {other}" in refusal(nbody(*options, 2, other))
     nbody(*options, 2).succeeds()
-    assert (b'"individual_steps":true' in (folder / "out.npy").read_bytes()) == bool(first)
+    is_individual = b'"individual_steps":true' in (folder / "out.npy").read_bytes()
+    assert is_individual == (other == "--global-step")
 
 
 COMOVING = ("--to-redshift", 8, "--softening", 2)

@@ -9,6 +9,7 @@ ea_numeric_library(gravity_kernels FAST
   DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_numeric_library(gravity
-  SOURCES flyby.cc leapfrog.cc memory_steps.cc pace.cc rungs.cc simulation.cc split_steps.cc
-          step_phases.cc surroundings.cc tree_forces.cc mesh/job_mesh.cc
-  DEPENDS ea_gravity_kernels ea_tree_motion absl::cleanup fmt::fmt)
+  SOURCES clumps.cc flyby.cc forecast.cc leapfrog.cc memory_steps.cc pace.cc rungs.cc simulation.cc split_steps.cc
+          step_phases.cc tree_forces.cc mesh/job_mesh.cc resident_steps.cc
+  KERNELS simd/surroundings.cc KERNEL_OPTIONS ${fast_arithmetic} ${unrolled}
+  DEPENDS ea_gravity_kernels ea_tree_motion ea_tree_resident absl::cleanup fmt::fmt)

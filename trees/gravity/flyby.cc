@@ -1,98 +1,124 @@
 #include "trees/gravity/flyby.h"
 
-#include "trees/gravity/leapfrog.h"
-#include "trees/gravity/multipole.h"
+#include <cmath>
 
 namespace epocharray::trees::gravity {
 namespace {
 
 /// Up to this squared speed over the potential, the accelerations resolve a passage.
 constexpr double kFlybyOverPotential = 3;
-/// A cell is opened only if it could raise the squared rate by more than this factor.
+/// A clump is opened only if it could raise the squared rate by more than this factor.
 constexpr double kSlack = 2;
 
 }  // namespace
 
-double Flybys::Body::squared_rate(double squared_pace, double squared_distance, double peak) const {
+void Flybys::Mover::include(const Mover& other) {
+  box.include(other.box);
+  mass = std::max(mass, other.mass);
+  depth = std::min(depth, other.depth);
+  softening = std::min(softening, other.softening);
+  squared_speed = std::max(squared_speed, other.squared_speed);
+}
+
+double Flybys::Mover::squared_rate(double squared_pace, double squared_distance,
+                                   double peak) const {
   const double share = peak < depth ? peak / depth : peak > 0 ? 1 : 0;
   return squared_pace * share * share / (squared_distance + softening * softening);
 }
 
-Flybys::Flybys(TreeReader& tree, const Settings& settings, std::span<const Point> points,
-               std::span<const Velocity64> velocities)
-    : tree_(tree),
-      settings_(settings),
-      points_(points),
+double Flybys::Mover::squared_rate_past(const Clump& whole, double squared_gap) const {
+  return squared_rate(squared_speed, squared_gap + whole.squared_size,
+                      whole.mass / (std::sqrt(whole.squared_size) + softening));
+}
+
+double Flybys::Mover::squared_rate_within(const Clump& clump, double squared_gap) const {
+  const double of_nodes = std::min(clump.peak_below, clump.mass / softening);
+  return squared_rate(squared_speed, squared_gap,
+                      std::max(of_nodes, std::max(clump.heaviest, mass) / softening));
+}
+
+Flybys::Flybys(Clumps& clumps, const Bodies& bodies, Velocities& velocities,
+               const Settings& settings, double floor)
+    : clumps_(clumps),
+      bodies_(bodies),
       velocities_(velocities),
-      kinds_(Kinds(settings).count()),
-      root_(read(0)) {}
-
-double Flybys::add(std::size_t place, double potential) {
-  const Space& space = tree_.space();
+      settings_(settings),
+      greatest_(floor) {
   // In a box, the potential's mean has been taken away.
-  const double depth =
-      std::abs(potential) + (space.periodic() ? root_.mass / std::ranges::max(space.lengths()) : 0);
-  const double squared_speed = squared_distance(velocities_[place], {});
-  if (squared_speed > kFlybyOverPotential * depth) {
-    const Point& point = points_[place];
-    visit({point, velocities_[place], depth, softening_of(settings_, point.id), 4 * squared_speed},
-          root_);
-  }
-  return greatest_;
+  if (const Space& space = clumps.space(); space.periodic())
+    mean_depth_ = clumps.root().mass / std::ranges::max(space.lengths());
 }
 
-Flybys::Cell Flybys::read(std::uint64_t index) {
-  Cell cell;
-  for (int kind = 0; kind < kinds_; ++kind) {
-    Part part;
-    read_parts(tree_, kind, index, {&cell.node, 1}, &part);
-    cell.mass += part.multipole.mass;
+void Flybys::add(Range places) {
+  unbound_.clear();
+  all_ = {};
+  for (std::size_t place = places.begin; place < places.end; ++place) {
+    const double depth = std::abs(bodies_.forces[place].potential) + mean_depth_;
+    const Velocity64 velocity = velocities_.at(place);
+    const double squared_speed = squared_distance(velocity, {});
+    if (!(squared_speed > kFlybyOverPotential * depth)) continue;
+    const Point& point = bodies_.points[place];
+    const Mover mover{{point.position, point.position},
+                      point.mass,
+                      depth,
+                      softening_of(settings_, point.id),
+                      4 * squared_speed};
+    unbound_.push_back({mover, point.id, velocity});
+    all_.include(mover);
   }
-  return cell;
+  if (!unbound_.empty()) visit(clumps_.root());
 }
 
-void Flybys::visit(const Body& body, const Cell& cell) {
-  const Box place{body.point.position, body.point.position};
-  const auto gap_to = [&](const Cell& other) {
-    return tree_.space().squared_gap(place, other.node.box);
-  };
-  const double gap = gap_to(cell), size = cell.node.box.squared_diagonal();
-  if (gap > 0) {  // The passage of the whole cell.
-    const double peak = cell.mass / (std::sqrt(size) + body.softening);
-    greatest_ = std::max(greatest_, body.squared_rate(body.squared_speed, gap + size, peak));
-  }
-  const double highest_peak = std::max<double>(cell.mass, body.point.mass) / body.softening;
-  if (body.squared_rate(body.squared_speed, gap, highest_peak) <= kSlack * greatest_) return;
-  if (cell.node.is_leaf()) return visit_leaf(body, cell.node);
-  std::array children{read(cell.node.children), read(cell.node.children + 1)};
-  if (gap_to(children[1]) < gap_to(children[0])) std::swap(children[0], children[1]);
-  for (const Cell& child : children) visit(body, child);
+double Flybys::gap_between(const Box& box, const Clump& clump) const {
+  return clumps_.space().squared_gap(box, clump.box);
 }
 
-void Flybys::visit_leaf(const Body& body, const Node& leaf) {
-  for (const SourcePoint& source : tree_.read_sources(leaf)) {
-    const double squared = tree_.space().squared_distance(body.point.position, source.where());
+/// The nearer part comes first, since what it finds may spare the other.
+void Flybys::visit_parts(const Box& from, Clump& clump, const auto& visit) {
+  clumps_.open(clump, [&](Clump& first, Clump& second) {
+    const bool is_second_nearer = gap_between(from, second) < gap_between(from, first);
+    visit(is_second_nearer ? second : first);
+    visit(is_second_nearer ? first : second);
+  });
+}
+
+/// All unbound bodies go down the nodes together.
+void Flybys::visit(Clump& clump) {
+  const double gap = gap_between(all_.box, clump);
+  if (all_.squared_rate_past(clump, gap) > kSlack * greatest_) {
+    for (const Body& body : unbound_) {
+      if (const double own_gap = gap_between(body.box, clump); own_gap > 0)
+        greatest_ = std::max(greatest_, body.squared_rate_past(clump, own_gap));
+    }
+  }
+  const auto may_matter = [&] { return all_.squared_rate_within(clump, gap) > kSlack * greatest_; };
+  if (!may_matter()) return;
+  if (clump.children != 0) return visit_parts(all_.box, clump, [&](Clump& part) { visit(part); });
+  if (!clump.is_group()) clumps_.open(clump, [](Clump&, Clump&) {});  // This finds its heaviest.
+  if (!may_matter()) return;
+  for (const Body& body : unbound_) visit_members(body, clump);
+}
+
+void Flybys::visit_members(const Body& body, Clump& clump) {
+  if (body.squared_rate_within(clump, gap_between(body.box, clump)) <= kSlack * greatest_) return;
+  if (!clump.is_group())
+    return visit_parts(body.box, clump, [&](Clump& part) { visit_members(body, part); });
+  const std::span<const SourcePoint> sources = clumps_.sources_of(clump);
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    const SourcePoint& source = sources[i];
+    const double squared = clumps_.space().squared_distance(body.box.low, source.where());
     const double softening = std::max(body.softening, softening_of(settings_, source.id));
-    const double peak = std::max(source.mass, body.point.mass) / softening;
-    if (source.id == body.point.id ||
-        body.squared_rate(body.squared_speed, squared, peak) <= greatest_)
+    const double peak = std::max<double>(source.mass, body.mass) / softening;
+    if (source.id == body.id || body.squared_rate(body.squared_speed, squared, peak) <= greatest_)
       continue;
-    const double squared_speed = squared_speed_past(body, source.id);
-    const double binding =
-        (double{source.mass} + body.point.mass) / std::sqrt(squared + softening * softening);
+    // The partner in a binary is mostly among the bodies at hand.
+    const std::optional<Velocity64> velocity = velocities_.of_index(clump.points.begin + i);
+    const double squared_speed =
+        velocity ? squared_distance(body.velocity, *velocity) : body.squared_speed;
+    const double binding = (source.mass + body.mass) / std::sqrt(squared + softening * softening);
     if (squared_speed > kFlybyOverPotential * binding)
       greatest_ = std::max(greatest_, body.squared_rate(squared_speed, squared, peak));
   }
-}
-
-/// The tree's sources have no velocities. But the partner in a binary is mostly among `points_`.
-double Flybys::squared_speed_past(const Body& body, std::uint64_t id) {
-  if (places_.empty()) {
-    for (std::size_t place = 0; place < points_.size(); ++place) places_[points_[place].id] = place;
-  }
-  const auto found = places_.find(id);
-  return found == places_.end() ? body.squared_speed
-                                : squared_distance(body.velocity, velocities_[found->second]);
 }
 
 }  // namespace epocharray::trees::gravity

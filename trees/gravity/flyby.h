@@ -1,11 +1,9 @@
 // How short the steps must be, so that no unbound body skips a passage that matters.
 #pragma once
 
-#include <unordered_map>
+#include <vector>
 
-#include "trees/gravity/settings.h"
-#include "trees/node.h"
-#include "trees/remainders.h"
+#include "trees/gravity/clumps.h"
 
 namespace epocharray::trees::gravity {
 
@@ -14,42 +12,48 @@ namespace epocharray::trees::gravity {
 /// otherwise for less. So one light body among many sets no step. G is 1.
 class Flybys {
  public:
-  /// `points` are some of the tree's. `velocities` are theirs, from the centre of mass of all.
+  /// `velocities` count from the centre of mass of all. Squared rates up to `floor` don't matter.
   /// All arguments must outlive this object.
-  Flybys(TreeReader& tree, const Settings& settings, std::span<const Point> points,
-         std::span<const Velocity64> velocities);
+  Flybys(Clumps& clumps, const Bodies& bodies, Velocities& velocities, const Settings& settings,
+         double floor);
 
-  /// Takes in the passages of one of the points. Returns the greatest squared rate so far.
-  double add(std::size_t place, double potential);
+  /// Takes in the passages of the bodies at those places, which should lie close together.
+  void add(Range places);
+  /// It is at least the floor.
+  double greatest() const { return greatest_; }
 
  private:
-  struct Body {
-    const Point& point;
-    const Velocity64& velocity;
-    double depth, softening;
-    double squared_speed;  ///< The most at which it closes in on a slower body.
+  /// One body, or the worst case of several.
+  struct Mover {
+    Box box;
+    double mass = 0, depth = kInfinity, softening = kInfinity;
+    double squared_speed = 0;  ///< The most at which it closes in on a slower body.
 
+    void include(const Mover& other);
     /// `peak` is the most that the passage could add to a potential.
     double squared_rate(double squared_pace, double squared_distance, double peak) const;
+    double squared_rate_past(const Clump& whole, double squared_gap) const;
+    /// A bound for all that lies within the clump.
+    double squared_rate_within(const Clump& clump, double squared_gap) const;
   };
-  struct Cell {
-    Node node;
-    double mass = 0;
+  struct Body : Mover {
+    std::uint64_t id = 0;
+    Velocity64 velocity{};
   };
 
-  Cell read(std::uint64_t index);
-  void visit(const Body& body, const Cell& cell);
-  void visit_leaf(const Body& body, const Node& leaf);
-  double squared_speed_past(const Body& body, std::uint64_t id);
+  void visit(Clump& clump);
+  void visit_members(const Body& body, Clump& clump);
+  void visit_parts(const Box& from, Clump& clump, const auto& visit);
+  double gap_between(const Box& box, const Clump& clump) const;
 
-  TreeReader& tree_;
+  Clumps& clumps_;
+  const Bodies& bodies_;
+  Velocities& velocities_;
   const Settings& settings_;
-  const std::span<const Point> points_;
-  const std::span<const Velocity64> velocities_;
-  const int kinds_;
-  const Cell root_;
-  std::unordered_map<std::uint64_t, std::size_t> places_;  // By id, once one is needed.
-  double greatest_ = 0;
+  double mean_depth_ = 0;
+  std::vector<Body> unbound_;  // Of the present call of `add`.
+  Mover all_;                  // Of those.
+  double greatest_;
 };
 
 }  // namespace epocharray::trees::gravity

@@ -27,6 +27,7 @@ double integral(const Expansion& expansion, int power, double scale_factor, doub
 constexpr double kLongestComovingStep = 0.03;
 /// A chosen step rests on the forces of one step ago, so steps may only lengthen gradually.
 constexpr double kMostGrowthOfSteps = 1.25;
+constexpr double kMostGrowthOfSubsteps = 2;
 /// If the goal lies beyond the end of a step by at most this share of the step, that is taken for
 /// rounding, and no further step follows.
 constexpr double kRounding = 1e-6;
@@ -123,12 +124,24 @@ double Leapfrog::steepness_for(double length) const {
   return 2 * physics_->step_accuracy / (length * length);
 }
 
+double Leapfrog::longest_length() const {
+  return std::min(length_for(0), needs_forces() ? kInfinity : kMostGrowthOfSteps * usual_length());
+}
+
+double Leapfrog::longest_split_length() const {
+  const double last = std::max(std::abs(state_.last_length), state_.chosen_length);
+  const bool is_free = state_.was_cut != 0 || state_.last_length == 0;
+  const double growth = physics_->settings.is_part ? kMostGrowthOfSubsteps : kMostGrowthOfSteps;
+  return std::min(length_for(0), is_free ? kInfinity : growth * last);
+}
+
 double Leapfrog::global_length(const Sums& sums) const {
   return std::min(length_for(sums.steepest), kMostGrowthOfSteps * state_.chosen_length);
 }
 
-void Leapfrog::pass(const Step& step, const Sums& sums) {
+void Leapfrog::pass(const Step& step, const Sums& sums, bool is_cut) {
   if (physics_->dt == 0) state_.chosen_length = global_length(sums);
+  state_.was_cut = is_cut ? 1 : 0;
   pass(step);
 }
 

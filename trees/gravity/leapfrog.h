@@ -117,6 +117,9 @@ class Leapfrog {
     double closing_kick = 0;
     double chosen_length = 0;  ///< For the next step. 0 until the first forces are known.
     bool has_totals = false;
+    /// Unless it is 0, the last step was cut short, and says nothing of the next one's length.
+    /// Older states have any value here.
+    std::uint8_t was_cut = 0;
     Totals first, last;
     double worst_energy_change = 0;
     double kinetic_integral = 0;  ///< Over the scale factor.
@@ -151,6 +154,10 @@ class Leapfrog {
   /// The longest step for that acceleration over softening, and the reverse.
   double length_for(double steepest) const;
   double steepness_for(double length) const;
+  /// The most that the present forces may choose for a step of all points, and for one that is
+  /// split (rungs.h). Steps lengthen gradually, so that weak pulls need not be searched for.
+  double longest_length() const;
+  double longest_split_length() const;
   /// The length that these forces choose for a step of all points.
   double global_length(const Sums& sums) const;
 
@@ -174,7 +181,7 @@ class Leapfrog {
   bool note(const Sums& sums);
   /// Advances the state by the step. Call it after `note`, if the pass has also kicked and drifted
   /// the points.
-  void pass(const Step& step, const Sums& sums);
+  void pass(const Step& step, const Sums& sums, bool is_cut = false);
   /// The same without the forces, to predict the following step.
   void pass(const Step& step);
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "trees/gravity/rungs.h"
+#include "trees/resident/threads.h"
 
 namespace epocharray::trees::gravity {
 
@@ -18,34 +19,30 @@ class MemorySteps {
   /// Called before the forces on that many bodies are computed. It may throw to stop the work.
   using Count = std::function<void(std::uint64_t bodies)>;
 
-  /// `lightest` is as for Rungs. It uses up to `threads` threads, the caller's among them.
-  MemorySteps(const Space& space, float lightest, int threads, Count count);
+  /// It uses up to `threads` threads, the caller's among them.
+  MemorySteps(const Space& space, int threads, Count count);
 
   /// How many threads that many bodies can keep busy.
   static std::uint64_t useful_threads(std::uint64_t bodies);
 
-  /// The sum of what `count` has been given.
-  std::uint64_t forces() const { return forces_; }
-
   /// Kicks and drifts the points by the step that `plan` chooses, and leaves them in another order.
-  Leapfrog::Step step(std::vector<Point>& points, const Leapfrog& leapfrog, const Plan& plan);
+  /// The step may be split if `lightest` is given, as for Pacer.
+  StepPlan step(std::vector<Point>& points, const Leapfrog& leapfrog, std::optional<float> lightest,
+                const Plan& plan);
   /// Takes all the `substeps`, which the points have entered. Returns their landings by slot.
-  std::vector<Landing> land(std::vector<Point> points, Substeps substeps);
+  std::vector<Landing> land(std::vector<Point> points, Substeps substeps, float lightest);
 
  private:
-  struct Solution {
-    std::vector<Force> forces;
-    std::vector<Pace> paces;
-    std::vector<Rung> rungs;
-  };
+  class Solution;
 
-  /// Sorts the points, and returns their results in the new order.
-  Solution solve(std::vector<Point>& points, const Leapfrog& leapfrog);
+  /// The part of `step` that leaves the fast bodies where they are. Fills in their places.
+  StepPlan move_slow(std::vector<Point>& points, const Leapfrog& leapfrog,
+                     std::optional<float> lightest, const Plan& plan,
+                     std::vector<std::uint32_t>& fast);
 
   Space space_;
-  float lightest_;
+  Threads threads_;
   Count count_;
-  std::uint64_t forces_ = 0;
   std::vector<std::unique_ptr<std::byte[]>> solver_memory_;  // For each thread.
 };
 

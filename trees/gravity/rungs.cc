@@ -2,21 +2,12 @@
 
 #include <bit>
 #include <cmath>
-#include <numbers>
 #include <numeric>
 
 #include "base/check.h"
-#include "trees/gravity/multipole.h"
-#include "trees/gravity/surroundings.h"
 
 namespace epocharray::trees::gravity {
 namespace {
-
-/// A body of up to this many times the least mass feels about as much as it makes others feel.
-constexpr double kLightMasses = 2;
-
-/// A heavy body should be fast whenever half of a fast body's pull comes from it.
-constexpr double kMarginOfPull = 2;
 
 /// The error of a fast body's force acts for the whole split step. So that step may last only this
 /// many of the shortest steps, over the accuracy of the forces.
@@ -30,92 +21,17 @@ constexpr double kCostInMemory = 2;
 constexpr double kSolverBodies = 100, kSolverBodiesInBox = 2000;
 /// A step that is split stores its forces, and picks the fast bodies.
 constexpr double kCostOfSplitting = 1.3;
+/// In memory that is free. But a split step is a little less accurate, so it should gain something.
+constexpr double kCostOfSplittingInMemory = 1.02;
 
 constexpr int kExponentBias = std::numeric_limits<double>::max_exponent - 1;
 
-/// The *steepness* is the acceleration over the softening, and a rung is its square's exponent.
-Rung rung_of(double steepness) {
-  return static_cast<Rung>(std::bit_cast<std::uint64_t>(steepness * steepness) >>
-                           (std::numeric_limits<double>::digits - 1));
-}
 double steepest_on(Rung rung) { return std::sqrt(std::ldexp(2.0, rung - kExponentBias)); }
 
 /// The highest rung all of whose bodies may take a step of that length.
 Rung last_rung_for(const Leapfrog& leapfrog, double length) {
   constexpr double kRounding = 1e-9;
   return rung_of(leapfrog.steepness_for(length) * (1 + kRounding)) - 1;
-}
-
-/// A search for the nearest neighbour of a point.
-struct Probe {
-  const Point* point;
-  double squared_distance;  ///< It starts as a limit.
-};
-
-void find_nearest(TreeReader& tree, const Node& node, std::span<Probe> probes) {
-  const Space& space = tree.space();
-  const auto far = std::ranges::partition(probes, [&](const Probe& probe) {
-    const Position& at = probe.point->position;
-    return space.squared_gap({at, at}, node.box) < probe.squared_distance;
-  });
-  probes = probes.first(probes.size() - far.size());
-  if (probes.empty()) return;
-  if (!node.is_leaf()) {
-    Node children[2];
-    Part unused[2];
-    read_parts(tree, 0, node.children, children, unused);
-    for (const Node& child : children) find_nearest(tree, child, probes);
-    return;
-  }
-  const std::span<const SourcePoint> sources = tree.read_sources(node);
-  for (auto& [point, least] : probes) {
-    for (const SourcePoint& source : sources) {
-      const double squared = space.squared_distance(point->position, source.where());
-      if (squared < least && source.id != point->id) least = squared;
-    }
-  }
-}
-
-/// So many consecutive points of a tree share one estimate of their spacing and their mass.
-constexpr std::size_t kCrowdPoints = 128;
-/// Among N random points, the closest pair is about this times N^(-1/3) times as far apart as two
-/// that follow each other in the tree.
-constexpr double kClosestOverSpacing = 0.43;
-
-double median(std::span<double> values) {
-  const auto middle = values.begin() + std::ssize(values) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
-
-/// The closest pair that chance makes at any one time. Its mass is 0 if there is none.
-struct Encounter {
-  double mass = 0;
-  double distance = 0;
-
-  double pull(double softening) const {
-    const double r = std::max(distance, softening / std::numbers::sqrt2);  // The peak lies there.
-    const double squared = r * r + softening * softening;
-    return mass * r / (squared * std::sqrt(squared));
-  }
-};
-
-/// Medians, because a hard binary or a black hole says nothing of the crowd around it.
-Encounter closest_encounter(std::span<const Point> crowd, std::uint64_t all_bodies) {
-  std::array<double, kCrowdPoints> masses{}, squared_spacings{};
-  std::size_t count = 0;
-  for (const Point* last = nullptr; const Point& point : crowd) {
-    if (point.mass == 0) continue;
-    if (last != nullptr) {
-      masses[count] = point.mass;
-      squared_spacings[count++] = squared_distance(point.position, last->position);
-    }
-    last = &point;
-  }
-  if (count < kGroupPoints) return {};
-  const double spacing = std::sqrt(median({squared_spacings.data(), count}));
-  return {median({masses.data(), count}),
-          kClosestOverSpacing * spacing / std::cbrt(static_cast<double>(all_bodies))};
 }
 
 /// Estimates what steps of each length would cost a set of bodies, with all their substeps. A
@@ -127,7 +43,8 @@ class Costs {
         top_(rung_of(survey.sums.steepest)),
         shortest_(leapfrog.length_for(survey.sums.steepest)),
         longest_(survey.flyby > 0 ? leapfrog.length_for(survey.flyby) : kInfinity),
-        solver_bodies_(space.periodic() ? kSolverBodiesInBox : kSolverBodies) {
+        solver_bodies_(space.periodic() ? kSolverBodiesInBox : kSolverBodies),
+        is_in_memory_(survey.is_in_memory) {
     const auto& counts = survey.census.counts;
     bodies_ = static_cast<double>(std::reduce(counts.begin(), counts.end()));
     if (bodies_ <= solver_bodies_) return;
@@ -169,12 +86,14 @@ class Costs {
   static constexpr int kDepths = Census::kRungs / 2;
 
   double of_forces(double bodies) const {
-    return std::min(kCostInMemory * (bodies + solver_bodies_), bodies + kCostOfSyncs);
+    const double in_memory = kCostInMemory * (bodies + solver_bodies_);
+    return is_in_memory_ ? in_memory : std::min(in_memory, bodies + kCostOfSyncs);
   }
 
   double of_step(double bodies, int depth) const {
-    return depth <= 0 ? of_forces(bodies)
-                      : kCostOfSplitting * of_forces(bodies) + of_substeps_[depth];
+    if (depth <= 0) return of_forces(bodies);
+    return (is_in_memory_ ? kCostOfSplittingInMemory : kCostOfSplitting) * of_forces(bodies) +
+           of_substeps_[depth];
   }
 
   /// Substeps need the forces once more than their number.
@@ -192,6 +111,7 @@ class Costs {
   const Rung top_;
   const double shortest_, longest_;
   const double solver_bodies_;
+  const bool is_in_memory_;
   double bodies_ = 0;
   int deepest_ = 0;
   std::array<double, kDepths> of_substeps_{};
@@ -215,64 +135,21 @@ Physics for_substeps(const Physics& outer) {
 
 }  // namespace
 
-Rungs::Rungs(const Leapfrog& leapfrog, float lightest)
-    : settings_(leapfrog.settings()),
-      constant_(leapfrog.physics().gravitational_constant * leapfrog.physics().mass_scale),
-      light_mass_(kLightMasses * lightest),
-      harmless_steepness_(leapfrog.state().last_length == 0
-                              ? 0
-                              : leapfrog.steepness_for(2 * leapfrog.state().last_length)) {}
-
-/// A pair interacts only at the steps of its slower body. A black hole hardly feels the stars that
-/// it whirls around, so a heavy body also counts its pull on its nearest neighbour.
-///
-/// No acceleration foretells a chance encounter. Two bodies that a long drift brings close would
-/// miss the pull on their way in, and lose energy on their way out. So every body also counts the
-/// pull of the closest encounter that is to be expected, which is what sets a global step.
-std::vector<Rung> Rungs::of(std::span<const Point> points, std::span<const Force> forces,
-                            std::span<const Pace> paces, TreeReader& tree) const {
-  std::vector<Rung> rungs(points.size());
-  std::vector<Probe> probes;
-  const auto extra_mass = [&](const Point& point) {
-    return kMarginOfPull * (point.mass - light_mass_);
-  };
-  Node root;
-  read_root(tree, root);
-  Encounter encounter;
-  for (std::size_t i = 0; i < points.size(); ++i) {
-    if (i % kCrowdPoints == 0) {
-      const std::span<const Point> so_far = points.first(std::min(i + kCrowdPoints, points.size()));
-      encounter =
-          closest_encounter(so_far.last(std::min(kCrowdPoints, so_far.size())), root.points.size());
-    }
-    const double softening = softening_of(settings_, points[i].id), inverse = 1 / softening;
-    const auto [x, y, z] = forces[i].acceleration;
-    const double felt =
-        std::max(std::sqrt(squared_distance({x, y, z}, {})), encounter.pull(softening));
-    const double peak = kPeakPull * extra_mass(points[i]) * inverse * inverse;
-    const double steepness = std::abs(constant_) * std::max(felt, peak) * inverse;
-    rungs[i] = rung_of(steepness);
-    if (peak > felt && steepness > harmless_steepness_)
-      probes.push_back({&points[i], extra_mass(points[i]) / felt});
-  }
-  find_nearest(tree, root, probes);
-  for (const auto& [point, squared] : probes) {
-    const double pull = constant_ * extra_mass(*point) / squared;  // Without a neighbour, `felt`.
-    Rung& rung = rungs[point - points.data()];
-    rung = std::min(rung, rung_of(pull / softening_of(settings_, point->id)));
-  }
-  for (std::size_t i = 0; i < points.size(); ++i)
-    rungs[i] = std::max(rungs[i], rung_of(paces[i].local));
-  return rungs;
+void Survey::add(const Survey& other) {
+  add(Pace{other.sums.steepest, other.flyby, other.floor});
+  std::ranges::transform(sums.values, other.sums.values, sums.values.begin(), std::plus());
+  std::ranges::transform(census.counts, other.census.counts, census.counts.begin(), std::plus());
 }
 
 StepPlan plan_step(const Leapfrog& leapfrog, const Survey& survey, const Space& space,
                    const Goal& goal) {
   const Costs costs(leapfrog, survey, space);
-  const double best =
-      costs.cheapest_length(goal.time ? leapfrog.length_until(*goal.time) : kInfinity);
+  const double at_most = std::min(goal.time ? leapfrog.length_until(*goal.time) : kInfinity,
+                                  survey.floor > 0 ? leapfrog.length_for(survey.floor) : kInfinity);
+  const double best = costs.cheapest_length(at_most);
   const std::optional<Rung> last_slow = costs.last_slow_rung(best);
-  return {last_slow ? leapfrog.step_of(best, goal) : leapfrog.next_step(goal), last_slow};
+  return {last_slow ? leapfrog.step_of(best, goal) : leapfrog.next_step(goal), last_slow,
+          would_split(leapfrog, survey, space) && costs.cheapest_length(kInfinity) > at_most};
 }
 
 bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space) {

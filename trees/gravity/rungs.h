@@ -7,27 +7,6 @@
 
 namespace epocharray::trees::gravity {
 
-/// How short a step a body needs. Each kRungsPerHalving higher, the step is half as long.
-using Rung = std::int32_t;
-inline constexpr Rung kRungsPerHalving = 4;
-
-/// Gives the bodies their rungs at one time. Thread-safe.
-class Rungs {
- public:
-  /// `lightest` is the least mass of any Point.
-  Rungs(const Leapfrog& leapfrog, float lightest);
-
-  /// For some of the tree's points.
-  std::vector<Rung> of(std::span<const Point> points, std::span<const Force> forces,
-                       std::span<const Pace> paces, TreeReader& tree) const;
-
- private:
-  Settings settings_;
-  double constant_;
-  double light_mass_;
-  double harmless_steepness_;  // It allows a step of twice the last one's length.
-};
-
 /// How many bodies are on each rung. It serves only to estimate costs, so rungs that are far apart
 /// may share a count.
 struct Census {
@@ -42,18 +21,22 @@ struct Census {
 struct Survey {
   Sums sums;
   Census census;
-  double flyby = 0;  ///< The greatest of any Pace.
+  double flyby = 0, floor = 0;  ///< The greatest of any Pace.
+  bool is_in_memory = false;    ///< Whether the step will be taken there, and not in passes.
 
   void add(const Pace& pace) {
     sums.steepest = std::max({sums.steepest, pace.local, pace.flyby});
     flyby = std::max(flyby, pace.flyby);
+    floor = std::max(floor, pace.floor);
   }
+  void add(const Survey& other);
 };
 
 struct StepPlan {
   Leapfrog::Step step;
   /// If it is set the step is *split*, and the bodies on higher rungs are *fast*.
   std::optional<Rung> last_slow_rung = std::nullopt;
+  bool is_cut = false;  ///< By the goal, or by the survey's floor.
 
   bool is_fast(Rung rung) const { return last_slow_rung && rung > *last_slow_rung; }
 };
@@ -62,10 +45,10 @@ struct StepPlan {
 using Slot = std::uint32_t;
 
 /// The step of all bodies that makes the most progress for its cost. `leapfrog` must have noted the
-/// survey's sums. The choice does not depend on the cluster.
+/// survey's sums.
 StepPlan plan_step(const Leapfrog& leapfrog, const Survey& survey, const Space& space,
                    const Goal& goal);
-/// Whether that step would be split, if no goal cut it short.
+/// Whether that step would be split, if nothing cut it short.
 bool would_split(const Leapfrog& leapfrog, const Survey& survey, const Space& space);
 
 /// Where a fast body is at the end of a split step. Like that of a slow body, its velocity lacks

@@ -1,6 +1,8 @@
 // Leapfrog steps of points that attract each other, on a tree in the store.
 #pragma once
 
+#include <chrono>
+
 #include "trees/gravity/leapfrog.h"
 #include "trees/gravity/multipole.h"
 #include "trees/sweep.h"
@@ -45,10 +47,11 @@ class Simulation {
   const Tree& tree();
 
   /// Takes some steps towards the goal, which must not have been reached. It takes no more steps
-  /// than a replacement worker can reasonably replay.
+  /// than a replacement worker can reasonably replay. Bodies that fit in one worker's cache stay in
+  /// its memory meanwhile. The clock then decides how many steps it takes, which changes no result.
   void advance(const Goal& goal, Stepping stepping = Stepping::global);
   /// How often the calls with `Stepping::individual` have computed the force on a point.
-  std::uint64_t individual_forces() const { return individual_.forces; }
+  std::uint64_t individual_forces() const { return kept_.forces; }
   /// Computes the forces, and so the totals, at the present time. It changes no point. `sweep_with`
   /// must probe every batch once, and return the sweep's results. By default it does only that.
   void measure(const std::function<PassResults(const Probe& probe)>& sweep_with = nullptr);
@@ -57,14 +60,17 @@ class Simulation {
   void restore(const std::string& saved);
 
  private:
-  /// What individual steps keep from one `advance` to the next.
-  struct Individual {
+  enum class Place : std::uint64_t { undecided, memory, passes };
+  /// What the steps keep from one `advance` to the next.
+  struct Kept {
     std::uint64_t forces = 0;
     float lightest = std::numeric_limits<float>::infinity();  ///< The least mass, once known.
     /// Whether the last forces spoke for splitting a step. An integer, so that there is no padding.
     std::uint32_t expects_split = 1;
+    Place place = Place::undecided;
   };
 
+  void choose_place();
   void advance_individually(const Goal& goal);
   void step(const Goal& goal, bool is_followed, Stepping stepping);
   void advance_in_memory(const Goal& goal, Stepping stepping);
@@ -76,10 +82,13 @@ class Simulation {
   Report report_;
   std::optional<std::uint64_t> reported_step_;
   Leapfrog leapfrog_;
-  Individual individual_;
+  Kept kept_;
   const MultipoleSummarizer summarizer_;
   LoadedPoints loaded_;  // Until the tree is built.
+  // At most one of these two has the bodies.
   std::optional<Tree> tree_;
+  std::optional<PointSet> resident_;
+  const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
 };
 
 }  // namespace epocharray::trees::gravity

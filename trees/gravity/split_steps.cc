@@ -118,21 +118,16 @@ Survey SplitSteps::survey(const Leapfrog& leapfrog) {
   const PassResults results = sweep_buckets(job_, "gravity", tree_, [&](const Batch& batch) {
     const std::span<const Force> forces = solvers.of(batch);
     std::vector<Point> copy;
-    std::vector<Pull> pulls(forces.size());
+    const std::span<const Point> points = landed(batch.points, copy);
+    std::vector<Rung> rungs(forces.size());
     Survey found;
-    for_each_part({0, forces.size()}, [&](Range part) {
-      const auto points = landed(batch.points.subspan(part.begin, part.size()), copy);
-      const auto felt = forces.subspan(part.begin, part.size());
-      StoredTreeReader reader(tree_);
-      const auto paces = paces_of(points, felt, reader, leapfrog, frame_of(leapfrog, reader));
-      const auto rungs = Rungs(leapfrog, lightest_).of(points, felt, paces, reader);
-      for (std::size_t i = 0; i < points.size(); ++i) {
-        leapfrog.measure(points[i], felt[i], settings, found.sums);
-        pulls[part.begin + i] = {felt[i].acceleration, rungs[i]};
-        found.add(paces[i]);
-        found.census.add(rungs[i]);
-      }
-    });
+    found.add(pace_of(tree_, batch, points, forces, leapfrog, lightest_, rungs));
+    std::vector<Pull> pulls(forces.size());
+    for (std::size_t i = 0; i < points.size(); ++i) {
+      leapfrog.measure(points[i], forces[i], settings, found.sums);
+      pulls[i] = {forces[i].acceleration, rungs[i]};
+      found.census.add(rungs[i]);
+    }
     contribute(batch.phase, found);
     Phase::repeatable([&] { pulls_.put(batch.first, pulls); });
   });
@@ -203,10 +198,11 @@ SplitSteps::FastBodies SplitSteps::pick(const Leapfrog& leapfrog, const StepPlan
 
 void SplitSteps::land_in_memory(const FastBodies& fast, const Substeps& substeps) {
   const auto work = [&](Phase&, MemorySteps& steps) {
-    fast.landings.put(0, steps.land(records_in(fast.points, {0, fast.points.size()}), substeps));
+    fast.landings.put(
+        0, steps.land(records_in(fast.points, {0, fast.points.size()}), substeps, lightest_));
   };
-  effort_.forces += forces_in(
-      phase_in_memory(job_, "substeps", tree_.space, fast.points.size(), lightest_, work));
+  effort_.forces +=
+      forces_in(phase_in_memory(job_, "substeps", tree_.space, fast.points.size(), work));
 }
 
 /// The fast bodies get a tree of their own, whose steps may be split in turn.

@@ -17,7 +17,7 @@ struct Effort {
 class SplitSteps {
  public:
   /// The references must outlive this object. The points need remainders, and their
-  /// `kth_distance` is overwritten. `lightest` is as for Rungs.
+  /// `kth_distance` is overwritten. `lightest` is as for Pacer.
   SplitSteps(Job& job, Tree& tree, float lightest, Effort& effort)
       : job_(job), tree_(tree), lightest_(lightest), effort_(effort) {}
 

@@ -111,4 +111,18 @@ Tree tree_described_by(Job& job, const std::string& description, const Summarize
   throw UsageError(fmt::format("this does not describe a tree: {}", error.what()));
 }
 
+std::string description_of(const PointSet& set) {
+  json all{{"name", set.name}, {"layout", set.layout}, {"points", set.points.array().name()}};
+  if (set.space.periodic()) all["box"] = set.space.lengths();
+  return all.dump();
+}
+
+PointSet set_described_by(Job& job, const std::string& description) try {
+  const json all = json::parse(description);
+  return {all.at("name"), all.at("layout"), job.open<Point>(all.at("points").get<std::string>()),
+          all.contains("box") ? Space(all["box"].get<Position>()) : Space()};
+} catch (const json::exception& error) {
+  throw UsageError(fmt::format("this does not describe a set of points: {}", error.what()));
+}
+
 }  // namespace epocharray::trees

@@ -13,4 +13,8 @@ std::string description_of(const Tree& tree);
 /// nobody will read summaries or rebuild the tree. Throws UsageError if an array is gone.
 Tree tree_described_by(Job& job, const std::string& description, const Summarizer* summarizer);
 
+/// The same two for a set whose points are whole.
+std::string description_of(const PointSet& set);
+PointSet set_described_by(Job& job, const std::string& description);
+
 }  // namespace epocharray::trees

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "dataflow/formats/finished_file.h"
 #include "trees/files/body_output.h"
+#include "trees/gravity/forecast.h"
 #include "trees/tasks/nbody_setup.h"
 #include "trees/tasks/nbody_snapshots.h"
 #include "trees/tasks/snapshot_log.h"
@@ -129,7 +130,9 @@ class Run {
           try_output();
           has_tried = true;
         });
-    simulation_.emplace(job_, load_points(job_, "_nbody.points", input_), setup_.physics,
+    const LoadedPoints points = load_points(job_, "_nbody.points", input_);
+    forecast_.emplace(points.space(), input_.table().rows);
+    simulation_.emplace(job_, points, setup_.physics,
                         [this](const gravity::Totals& totals) { report(totals); });
     if (is_comoving()) weigh();
     if (!job_.next_saved_phase()) check_found_snapshots(found_.has_first_options);
@@ -287,6 +290,7 @@ class Run {
       const std::uint64_t next_snapshot = every > 0 ? (step / every + 1) * every : UINT64_MAX;
       simulation_->advance({std::min(goal.steps, next_snapshot), stop},
                            goal.time ? setup_.stepping : gravity::Stepping::global);
+      show_progress(now().last);
     } else if (output_.name.empty()) {
       simulation_->measure();
       state_.is_finished = true;
@@ -363,11 +367,19 @@ class Run {
                        is_comoving() ? "redshift" : "time", is_comoving() ? 1 / time - 1 : time);
   }
 
-  void report(const gravity::Totals& totals) const {
+  void report(const gravity::Totals& totals) {
     if (task_.report) task_.report(totals, is_comoving());
-    if (totals.step != now().step) return;
-    job_.set_progress(place_in_words(totals.step, totals.time), totals.step,
-                      totals.step + simulation_->leapfrog().steps_left(setup_.goal));
+    if (totals.step == now().step) show_progress(totals);
+  }
+
+  void show_progress(const gravity::Totals& totals) {
+    const gravity::Leapfrog& leapfrog = simulation_->leapfrog();
+    forecast_->note(leapfrog,
+                    static_cast<double>(simulation_->individual_forces()) /
+                        static_cast<double>(std::max<std::uint64_t>(input_.table().rows, 1)));
+    const double done = forecast_->work_done();
+    job_.set_progress(place_in_words(totals.step, totals.time), done,
+                      done + forecast_->work_left(leapfrog, setup_.goal));
   }
 
   std::string save() const {
@@ -413,6 +425,7 @@ class Run {
   Moments moments_{setup_.snapshot_at};
   std::string contents_;  // Of the last file that was written.
   std::optional<Simulation> simulation_;
+  std::optional<gravity::Forecast> forecast_;
   // False for one iteration after a state of version 0.1, which may have begun a file.
   bool writes_float64_ = true;
   bool has_written_output_ = false;  // Not merely replayed.

@@ -367,7 +367,7 @@ void NbodySetup::agree_on_stepping(Job& job, const NbodyTask& task) {
     return;
   }
   const Results saved = job.phase(kBeginPhase, [&](Phase& phase) {
-    const std::string_view wanted = task.individual_steps ? kSavedIndividual : kSavedGlobal;
+    const std::string_view wanted = task.global_step ? kSavedGlobal : kSavedIndividual;
     if (job.rank() == 0) phase.gather_bytes("task", 0, std::as_bytes(std::span(wanted)));
   });
   const bool is_global = saved.gathered_bytes("task") != kSavedIndividual;

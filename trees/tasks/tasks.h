@@ -55,12 +55,12 @@ struct NbodyTask {
   /// In a comoving run, a step in ln a. By default the accelerations choose each step.
   std::optional<double> dt;
   std::optional<double> step_accuracy;
-  /// On the way to an end, each body takes its own steps, so that one hard orbit does not set the
-  /// pace of all (journal/individual-steps.md). It is off since a body whose pulls cancel gets too
-  /// long a step. Turn it on where no small bound system matters
-  /// (journal/bugs/individual-steps-blow-up-a-triple-of-equal-masses.md).
+  /// On the way to an end, each body takes its own steps by default, so that one hard orbit does
+  /// not set the pace of all. This insists on that: it refuses to resume a run with global steps.
   bool individual_steps = false;
-  /// Insists on the default: it refuses to resume a run that has individual steps.
+  /// All bodies take the shortest step that any needs. Beside a hard orbit, that keeps the others'
+  /// energy better. It is off since it takes up to 100 times as many forces. Turn it on to check a
+  /// result (journal/individual-steps.md).
   bool global_step = false;
 
   /// If it has a name, it gets the final bodies, in the order of the input.

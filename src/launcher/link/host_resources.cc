@@ -87,9 +87,10 @@ int HostShare::threads(int workers) const {
   return std::max(1, int(std::min<uint64_t>((cores + workers / 2) / workers, affordable)));
 }
 
-uint64_t HostShare::cache_bytes(int workers, int threads) const {
+uint64_t HostShare::cache_bytes(int workers, int threads, uint64_t wanted_bytes) const {
   const uint64_t share = memory_bytes / kMemoryOverCaches / workers / kMiB * kMiB;
-  return std::clamp(share, kLeastCacheBytes, threads * kMostCacheBytesPerThread);
+  return std::clamp(share, kLeastCacheBytes,
+                    std::max(threads * kMostCacheBytesPerThread, wanted_bytes));
 }
 
 }  // namespace epocharray

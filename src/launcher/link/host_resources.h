@@ -32,8 +32,8 @@ struct HostShare {
   /// The threads of each worker: an equal share of the cores, unless memory is too short.
   int threads(int workers) const;
   /// The cache of each worker: an equal share of a quarter of the memory, or less if their threads
-  /// would gain nothing from so much.
-  uint64_t cache_bytes(int workers, int threads) const;
+  /// would gain nothing from so much, and the program does not say that it can use `wanted_bytes`.
+  uint64_t cache_bytes(int workers, int threads, uint64_t wanted_bytes = 0) const;
 };
 
 }  // namespace epocharray

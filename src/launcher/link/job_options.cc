@@ -92,8 +92,9 @@ Settings settings_for_launch(const JobOptions& options, int workers_here) {
   const HostShare host{usable_cores(), usable_memory_bytes()};
   if (settings.threads == 0) settings.threads = host.threads(workers_here);
   if (options.fits_cache_to_host) {
-    settings.cache_bytes = std::max(host.cache_bytes(workers_here, settings.threads),
-                                    uint64_t{kMinCacheBlocks} * settings.block_bytes);
+    settings.cache_bytes =
+        std::max(host.cache_bytes(workers_here, settings.threads, options.wanted_cache_bytes),
+                 uint64_t{kMinCacheBlocks} * settings.block_bytes);
   }
   return settings;
 }

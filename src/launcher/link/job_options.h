@@ -38,6 +38,8 @@ struct JobOptions {
   Settings worker;
   /// Replace `worker.cache_bytes` by an equal share of what HostShare allows.
   bool fits_cache_to_host = false;
+  /// With that: how much each worker can use, however few its threads are.
+  uint64_t wanted_cache_bytes = 0;
   /// How often each worker may be restarted.
   int max_restarts = 3;
   /// First replace the store's ledger by one that is made from the workers' disks.

@@ -14,6 +14,10 @@ class MemoryTree : public TreeReader {
   /// half of `shape.leaf_points`. The points must lie within the `space`.
   MemoryTree(std::span<const Point> points, const TreeShape& shape,
              std::uint32_t min_leaf_points = 1, const Space& space = {});
+  /// The same, but no node mixes the points before one of the `cuts` with those from there on,
+  /// except those that join the parts. The cuts ascend, and leave no part empty.
+  MemoryTree(std::span<const Point> points, std::span<const std::size_t> cuts,
+             const TreeShape& shape, const Space& space);
 
   std::span<Point> points() { return points_; }
   std::span<const Node> nodes() const { return nodes_; }
@@ -27,6 +31,11 @@ class MemoryTree : public TreeReader {
   bool request_contents(const Node& node) override { return has_contents(node); }
 
  private:
+  /// Makes the node of that index, which exists, the root of a tree of these points.
+  void add_subtree(std::uint64_t index, std::span<const Point> points, const TreeShape& shape,
+                   std::uint32_t min_leaf_points);
+  std::byte* summary(std::uint64_t index) { return summaries_.data() + index * summary_bytes_; }
+
   std::vector<Point> points_;
   std::vector<SourcePoint> sources_;
   std::vector<Node> nodes_;

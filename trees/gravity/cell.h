@@ -68,6 +68,7 @@ struct Cell {
   mutable bool neighbours_requested;
   std::uint8_t kind;  ///< Each kind has a tree of cells to itself, over the same nodes.
   bool is_heap;       ///< Its Multipole has a residual.
+  bool is_mixed;      ///< Its leaf also holds other kinds.
   mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
   mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
   const Group* group;              ///< Null unless the cell is a group.

@@ -59,6 +59,7 @@ Cell cell_from(const Node& node, const Part& part, int kind, const Units& units)
             .stored = true,
             .kind = static_cast<std::uint8_t>(kind),
             .is_heap = multipole.residual.has_value(),
+            .is_mixed = part.points != node.points.size(),
             .node = &node};
   for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = multipole.centre[axis] * units.length;
   cell.divisible = cell.radius > 0;
@@ -78,12 +79,15 @@ void allow_for_faces(const Lattice& lattice, std::span<Cell> cells) {
   }
 }
 
-/// Adds what a LeafExpander does not know of. `points` are as Kinds::select gives them.
-void note_kind(int kind, std::span<const SourcePoint> points, std::span<Cell> cells,
+/// Adds what a LeafExpander does not know of. `points` are as `leaf_points` gives them.
+void note_kind(const Cell& leaf, std::span<const SourcePoint> points, std::span<Cell> cells,
                std::span<Group> groups) {
-  for (Cell& cell : cells) cell.kind = kind;
+  for (Cell& cell : cells) {
+    cell.kind = leaf.kind;
+    cell.is_mixed = leaf.is_mixed;
+  }
   for (std::size_t i = 0; i < points.size(); ++i)
-    groups[i / kLanes].places[i % kLanes] = points[i].id;
+    groups[i / kLanes].places[i % kLanes] = leaf.is_mixed ? points[i].id : i;
 }
 
 }  // namespace
@@ -185,7 +189,7 @@ const Cell* CellCache::expand(const Cell& leaf) {
   LeafSlot& slot = leaves_.take(leaf);
   expander_(leaf, points, units_, slot.cells, slot.groups);
   const std::span cells = std::span(slot.cells).first(2 * groups_for(leaf.leaf_points) - 2);
-  if (kinds_.count() > 1) note_kind(leaf.kind, points, cells, slot.groups);
+  if (kinds_.count() > 1) note_kind(leaf, points, cells, slot.groups);
   if (images_) allow_for_faces(images_->lattice(), cells);
   return slot.cells;
 }

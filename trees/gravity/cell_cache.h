@@ -71,9 +71,9 @@ class CellCache {
     visit(children[1]);
   }
   /// The points of the leaf that `cell` is or lies in, until the next call on this cache. If
-  /// there are several kinds, they are as Kinds::select gives them.
+  /// it is mixed, they are as Kinds::select gives them.
   std::span<const SourcePoint> leaf_points(const Cell& cell) {
-    if (kinds_.count() == 1) return reader_.read_sources(*cell.node);
+    if (!cell.is_mixed) return reader_.read_sources(*cell.node);
     kinds_.select(reader_.read_sources(*cell.node), cell.kind, selected_);
     return selected_;
   }

@@ -24,8 +24,9 @@ class Kernels {
   virtual ~Kernels() = default;
   virtual void expect(Range points) = 0;
   virtual void expect(const Targets& targets) = 0;
-  /// Only for a tree of one kind. `share` is a factor on the tolerance.
-  virtual void evaluate(Range points, float share, std::span<Force> forces, Work& work) = 0;
+  /// The points' leaves hold only that `kind`. `share` is a factor on the tolerance.
+  virtual void evaluate(Range points, int kind, float share, std::span<Force> forces,
+                        Work& work) = 0;
   /// The targets are all of that `kind`.
   virtual void evaluate(const Targets& targets, int kind, float share, std::span<Force> forces,
                         Work& work) = 0;

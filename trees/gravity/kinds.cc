@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <memory>
+
+#include "base/check.h"
 #include "epocharray/errors.hpp"
 #include "trees/memory/leaf_order.h"
 
@@ -51,16 +54,20 @@ Kinds::Kinds(const Settings& settings) {
 
 void Kinds::select(std::span<const SourcePoint> sources, int kind,
                    std::vector<SourcePoint>& into) const {
-  std::vector<Point> chosen;
-  for (std::size_t place = 0; place < sources.size(); ++place) {
-    if (of(sources[place].id) == kind) chosen.emplace_back(join(sources[place], {})).id = place;
+  EA_CHECK(sources.size() <= kMaxLeafPoints);
+  std::array<std::uint32_t, kMaxLeafPoints> places;
+  std::size_t count = 0;
+  for (std::uint32_t place = 0; place < sources.size(); ++place) {
+    places[count] = place;
+    count += of(sources[place].id) == kind ? 1 : 0;
   }
-  if (chosen.size() < sources.size() && !chosen.empty()) {
-    const std::vector<Point> unordered = chosen;
-    order_leaf(unordered, chosen.data());
-  }
-  into.resize(chosen.size());
-  std::ranges::transform(chosen, into.begin(), source_of);
+  into.resize(count);
+  for (std::size_t i = 0; i < count; ++i) (into[i] = sources[places[i]]).id = places[i];
+  if (count == sources.size() || count <= kGroupPoints) return;
+  const auto copies = std::make_unique_for_overwrite<Point[]>(2 * count);
+  for (std::uint32_t i = 0; i < count; ++i) copies[places[i] = i] = join(into[i], {});
+  order_leaf(ScatteredLeaf{copies.get(), {places.data(), count}}, &copies[count]);
+  std::transform(&copies[count], &copies[count] + count, into.begin(), source_of);
 }
 
 }  // namespace epocharray::trees::gravity

@@ -28,6 +28,21 @@ std::vector<std::span<const Range>> calls_for(std::span<const Range> leaves) {
   return calls;
 }
 
+/// With several softening lengths, each kind gets a subtree, which halves the cost of the forces.
+MemoryTree tree_of(std::span<Point> points, const Settings& settings, const Space& space) {
+  const Kinds kinds(settings);
+  const auto kind_of = [&](const Point& point) { return kinds.of(point.id); };
+  std::vector<std::size_t> cuts;
+  if (kinds.count() > 1) {
+    if (!std::ranges::is_sorted(points, {}, kind_of)) std::ranges::stable_sort(points, {}, kind_of);
+    for (int kind = 1; kind < kinds.count(); ++kind) {
+      const std::size_t cut = std::ranges::lower_bound(points, kind, {}, kind_of) - points.begin();
+      if (cut > (cuts.empty() ? 0 : cuts.back()) && cut < points.size()) cuts.push_back(cut);
+    }
+  }
+  return {points, cuts, MultipoleSummarizer(settings).shape(), space};
+}
+
 Range places_of(std::span<const Range> leaves) { return {leaves.front().begin, leaves.back().end}; }
 
 }  // namespace
@@ -35,11 +50,11 @@ Range places_of(std::span<const Range> leaves) { return {leaves.front().begin, l
 /// The tree of some points, and their forces in its order.
 class MemorySteps::Solution {
  public:
-  Solution(MemorySteps& steps, std::span<const Point> points, const Leapfrog& leapfrog)
+  Solution(MemorySteps& steps, std::span<Point> points, const Leapfrog& leapfrog)
       : threads_(steps.threads_),
         leapfrog_(leapfrog),
         settings_(leapfrog.settings()),
-        tree_(points, MultipoleSummarizer(settings_).shape(), 1, steps.space_),
+        tree_(tree_of(points, settings_, steps.space_)),
         leaves_(leaves_below(tree_.nodes())),
         calls_(calls_for(leaves_)),
         forces_(points.size()) {

@@ -149,12 +149,19 @@ std::size_t MultipoleSummarizer::summary_bytes() const {
 void MultipoleSummarizer::of_leaf(const Node&, std::span<const Point> points,
                                   std::byte* out) const {
   if (kinds_.count() == 1) return store(Part{multipole_of(points), points.size()}, out);
+  std::array<std::size_t, Settings::kMostLengths> counts{};
+  for (const Point& point : points) ++counts[kinds_.of(point.id)];
   std::vector<Point> chosen;
   for (int kind = 0; kind < kinds_.count(); ++kind) {
+    if (counts[kind] == 0 || counts[kind] == points.size()) {
+      store(counts[kind] == 0 ? Part{} : Part{multipole_of(points), points.size()}, out, kind);
+      continue;
+    }
     chosen.clear();
+    chosen.reserve(counts[kind]);
     std::ranges::copy_if(points, std::back_inserter(chosen),
                          [&](const Point& point) { return kinds_.of(point.id) == kind; });
-    store(chosen.empty() ? Part{} : Part{multipole_of(chosen), chosen.size()}, out, kind);
+    store(Part{multipole_of(chosen), chosen.size()}, out, kind);
   }
 }
 

@@ -17,6 +17,8 @@ namespace {
 
 /// The number of near images grows with the square of this, and must fit in 16 bits.
 constexpr double kLargestAspect = 64;
+/// Fewer points of one kind are not worth a call of their own.
+constexpr std::uint64_t kLeastStretch = 1024;
 
 void validate_box(const Space& space, Kernel kernel, double softening) {
   const double longest = std::ranges::max(space.lengths());
@@ -50,6 +52,36 @@ void collect_points(TreeReader& tree, std::uint64_t index, Range wanted, std::ve
   for (const SourcePoint& source :
        tree.read_sources(node).subspan(common.begin - node.points.begin, common.size())) {
     points.push_back(join(source, {}));
+  }
+}
+
+/// Consecutive points whose leaves all hold only that kind; or without one, whose leaves are mixed.
+struct Stretch {
+  Range points;
+  std::optional<int> kind;
+};
+
+/// Appends the stretches of the `wanted` points below the node at `index`.
+void collect_stretches(TreeReader& tree, int kinds, std::uint64_t index, Range wanted,
+                       std::vector<Stretch>& stretches) {
+  Node node;
+  std::optional<int> only;
+  int present = 0;
+  for (int kind = 0; kind < kinds; ++kind) {
+    Part part;
+    read_parts(tree, kind, index, {&node, 1}, &part);
+    if (part.points > 0) only = ++present == 1 ? std::optional(kind) : std::nullopt;
+  }
+  const Range common{std::max(node.points.begin, wanted.begin),
+                     std::min(node.points.end, wanted.end)};
+  if (common.begin >= common.end) return;
+  if (!only && !node.is_leaf()) {
+    collect_stretches(tree, kinds, node.children, wanted, stretches);
+    collect_stretches(tree, kinds, node.children + 1, wanted, stretches);
+  } else if (!stretches.empty() && stretches.back().kind == only) {
+    stretches.back().points.end = common.end;
+  } else {
+    stretches.push_back({common, only});
   }
 }
 
@@ -223,13 +255,34 @@ void Solver::evaluate_by_kind(std::span<const Point> points, const auto& index_o
   }
 }
 
+void Solver::evaluate_stretches(Range points, float share, std::span<Force> forces) {
+  std::vector<Stretch> stretches;
+  collect_stretches(tree_, kinds_.count(), 0, points, stretches);
+  std::vector<Point> others;
+  std::vector<std::uint64_t> indices;
+  for (const auto& [range, kind] : stretches) {
+    if (kind && (range.size() >= kLeastStretch || stretches.size() <= 2)) {
+      kernels_->evaluate(range, *kind, share,
+                         forces.subspan(range.begin - points.begin, range.size()), work_);
+      continue;
+    }
+    std::vector<Range> unused;
+    collect_points(tree_, 0, range, others, unused);
+    for (std::uint64_t index = range.begin; index < range.end; ++index) indices.push_back(index);
+  }
+  std::vector<Force> found(others.size());
+  evaluate_by_kind(
+      others, [&](std::size_t place) { return indices[place]; }, share, found);
+  for (std::size_t i = 0; i < found.size(); ++i) forces[indices[i] - points.begin] = found[i];
+}
+
 void Solver::evaluate(Range points, std::span<Force> forces) {
   EA_CHECK(points.size() == forces.size());
   if (points.empty()) return;
   MeshSolver* mesh = mesh_solver();
   std::vector<Point> copies;
   std::vector<Range> leaves;
-  if (mesh != nullptr || kinds_.count() > 1) {
+  if (mesh != nullptr) {
     copies.reserve(points.size());
     collect_points(tree_, 0, points, copies, leaves);
   }
@@ -243,8 +296,8 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
       share_for_repeats(tree_.read_sources(leaf_holding(tree_, points.begin + points.size() / 2)));
   const auto solve = [&](float share) {
     share *= for_repeats;
-    if (kinds_.count() == 1) return kernels_->evaluate(points, share, forces, work_);
-    evaluate_by_kind(copies, index_of, share, forces);
+    if (kinds_.count() == 1) return kernels_->evaluate(points, 0, share, forces, work_);
+    evaluate_stretches(points, share, forces);
   };
   meet_accuracy(solve, body_at, forces);
   require_storable(body_at, forces);

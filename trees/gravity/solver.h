@@ -59,6 +59,9 @@ class Solver {
   /// The kernels take targets of one kind at a time, so each kind gets a tree of its own.
   void evaluate_by_kind(std::span<const Point> points, const auto& index_of, float share,
                         std::span<Force> forces);
+  /// The same for consecutive points. Long stretches of leaves that have one kind need no such
+  /// tree.
+  void evaluate_stretches(Range points, float share, std::span<Force> forces);
   /// Calls solve(a factor on the tolerance), which fills `forces`, until their error is small
   /// enough. body_at(a place of `forces`) gives the Reference::Body.
   void meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces);

@@ -47,8 +47,8 @@ class Descent final : public Kernels {
       explored_ = {key, explored_[0]};
   }
 
-  void evaluate(Range points, float share, std::span<Force> forces, Work& work) override {
-    solve({cells_.start()[0], nullptr, 0, share, work}, points, forces);
+  void evaluate(Range points, int kind, float share, std::span<Force> forces, Work& work) override {
+    solve({cells_.start()[kind], nullptr, kind, share, work}, points, forces);
   }
 
   void evaluate(const Targets& targets, int kind, float share, std::span<Force> forces,

@@ -10,7 +10,7 @@ namespace {
 struct Evaluation {
   CellCache& cells;
   std::span<const Cell> roots;  ///< One for each kind.
-  /// The root of the targets' cells. It is either the tree's only root, with `scattered` null, or
+  /// The root of the targets' cells. It is either the root of their kind, with `scattered` null, or
   /// the root of the scattered targets' own cells.
   const Cell& target_root;
   const Targets* scattered;

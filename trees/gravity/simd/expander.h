@@ -67,7 +67,7 @@ class Expander {
     const bool is_group = last - first == 1;
     Cell& cell = cells_[index];
     cell.leaf_points = std::max(std::min<int>(end, leaf_.leaf_points) - begin, 0);
-    cell.stored = cell.neighbours_requested = cell.is_heap = false;
+    cell.stored = cell.neighbours_requested = cell.is_heap = cell.is_mixed = false;
     cell.kind = 0;
     cell.last_use = 0;
     cell.node = leaf_.node;

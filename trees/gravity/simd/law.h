@@ -44,7 +44,7 @@ class Law {
 EA_INLINE inline void with_law(const Softening& softening, const auto& use) {
   if (softening.kernel == Kernel::spline) {
     use(Law<Form::spline>(softening));
-  } else if (softening.has_kinds) {
+  } else if (std::ranges::max(softening.with_kind) > softening.own()) {
     use(Law<Form::plummer_with_kinds>(softening));
   } else {
     use(Law<Form::plummer>(softening));

@@ -248,10 +248,9 @@ class PointWalk {
   void queue(const Cell& source, Probes probes) {
     const Range places = places_of(source);
     if (queued_.probes != 0) {
-      // With kinds the points are copied, and have no address yet.
-      add_queued(softening_.has_kinds
-                     ? std::span<const SourcePoint>()
-                     : cells_.leaf_points(source).subspan(places.begin, places.size()));
+      // A mixed leaf's points are copied, and have no address yet.
+      add_queued(source.is_mixed ? std::span<const SourcePoint>()
+                                 : cells_.leaf_points(source).subspan(places.begin, places.size()));
     }
     queued_ = {source, *source.node, places, probes};
     queued_.cell.node = &queued_.node;
@@ -275,7 +274,7 @@ class PointWalk {
                          std::span<const SourcePoint> points, std::uint64_t first) const {
     const std::uint64_t in_leaf = probe.index - source.node->points.begin;
     if (!may_hold_probes(source) || in_leaf >= source.node->points.size()) return points.size();
-    if (!softening_.has_kinds) return in_leaf - first;
+    if (!source.is_mixed) return in_leaf - first;
     std::uint64_t place = 0;
     while (place < points.size() && points[place].id != in_leaf) ++place;
     return place;

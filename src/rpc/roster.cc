@@ -11,6 +11,7 @@ namespace epocharray {
 namespace {
 
 // With its parent, a machine's first worker has 1 + 15 + 16 neighbours.
+constexpr int kMaxNeighbours = 32;
 constexpr int kFanOutWithinMachine = 15;
 constexpr int kMaxFanOutAcrossMachines = 16;
 
@@ -25,11 +26,15 @@ int depth_of_tree(int nodes, int fan_out) {
 
 /// The narrowest tree that is no deeper than the widest one. A parent sends to its children one
 /// after another, so at the same depth a narrower tree is faster.
-int fan_out_across(int machines) {
+///
+/// A wider tree is taken to save a third level, if the machines have few enough workers. Each level
+/// has more inner nodes, and whichever of them is slow delays every round twice.
+int fan_out_across(int machines, int most_workers) {
+  const int widest = kMaxNeighbours - 1 - std::min(most_workers - 1, kFanOutWithinMachine);
+  int depth = depth_of_tree(machines, kMaxFanOutAcrossMachines);
+  if (depth > 2) depth = depth_of_tree(machines, widest);
   int fan_out = 1;
-  while (depth_of_tree(machines, fan_out) > depth_of_tree(machines, kMaxFanOutAcrossMachines)) {
-    ++fan_out;
-  }
+  while (depth_of_tree(machines, fan_out) > depth) ++fan_out;
   return fan_out;
 }
 
@@ -62,7 +67,10 @@ Roster::Roster(const wire::LedgerRecord& record)
     if (!member.is_leaving()) stayers_ = size();
   }
   machine_starts_.push_back(size());
-  fan_out_across_machines_ = fan_out_across(machines());
+  size_t most_workers = 1;
+  for (int machine = 0; machine < machines(); ++machine)
+    most_workers = std::max(most_workers, members_on(machine).size());
+  fan_out_across_machines_ = fan_out_across(machines(), static_cast<int>(most_workers));
   lay_out_racks(record);
 }
 

@@ -46,6 +46,15 @@ TEST_P(RosterShape, PartnersAreFewAndElsewhereAndEvenlyChosen) {
   for (const auto& [partner, times] : chosen) EXPECT_LE(times, 32U);
 }
 
+TEST(Roster, TheTreeOf400MachinesHasTwoLevelsUnlessTheyHaveManyWorkers) {
+  for (const int workers : {1, 10, 16}) {
+    const Roster roster(running_record(registrations_of(400, workers)));
+    const WorkerId above_last = roster.parent(roster.members_on(399).front().id).value();
+    EXPECT_EQ(roster.parent(above_last) == roster.members().front().id, workers <= 10);
+    EXPECT_LT(roster.children(above_last).size(), 32U);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, RosterShape,
                          testing::Values(std::pair(1, 1), std::pair(1, 40), std::pair(2, 1),
                                          std::pair(4, 4), std::pair(2, 500), std::pair(40, 25),

@@ -39,6 +39,19 @@ wire::Drain drain_of(Script& script, const char* machine) {
   return drain == nullptr ? wire::Drain() : *drain;
 }
 
+TEST(Drains, ACopyThatHasRottedOnTheMachineThatStaysComesFromTheLeaver) {
+  auto counts = with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    Script script(on_hosts(scenario), steps_of(computing_for(1s)));
+    script.run_to_epoch(1);
+    script.faults.rot_blocks(script.machine(0), 50);
+    script.faults.drain(script.machine(3));
+    auto one = script.finish();
+    EXPECT_FALSE(script.was_told(ErrorKind::data_unavailable));
+    return one;
+  });
+  EXPECT_GT(counts["third_copies_asked"], 0);
+}
+
 // Three of five leave, the root among them, so many extents lose both of their holders.
 TEST(Drains, MostMachinesLeaveAtOnceWithNoAbort) {
   auto counts = with_many_seeds({2, 1, 1, 2, 1}, [](const Scenario& scenario) {

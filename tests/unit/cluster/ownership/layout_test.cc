@@ -94,6 +94,7 @@ TEST_F(LayoutTest, AMachineThatHoldsLessDoesNotRebuildEverything) {
   const auto rebuilt = [&](int number) {
     return layout.held(worker(number)) - map_.tally().held(worker(number));
   };
+  EXPECT_GT(rebuilt(1), rebuilt(3) / 1.2);
   EXPECT_LT(rebuilt(1), 1.2 * rebuilt(3));
 }
 

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 STATE = ("generation", "epoch", "phase", "stage", "items_done")
+HEALTH = ("weight", "slow_machines", "awaited_machine", "awaited_part", "awaiting_workers")
 COUNTERS = (
     "cpu_user_us",
     "cpu_kernel_us",
@@ -44,9 +45,16 @@ def statuses_in(folder: Path) -> Iterator[dict[str, Any]]:
             continue
 
 
+def health_of(worker: dict[str, Any], status: dict[str, Any]) -> tuple[object, ...]:
+    """The weight of the worker's machine, and what the job as a whole knows. See HEALTH."""
+    slow = sum(each["state"] != "recovered" for each in status["sick_machines"])
+    first = (status["awaited"] or [{"machine": "", "part": "", "workers": 0}])[0]
+    return round(worker["weight"], 3), slow, first["machine"], first["part"], first["workers"]
+
+
 def record(folder: Path, most_s: float) -> None:
     out = csv.writer(sys.stdout)
-    out.writerow(("unix_s", "worker", *STATE, *COUNTERS))
+    out.writerow(("unix_s", "worker", *STATE, *HEALTH, *COUNTERS))
     began = time.time()
     last_heard: dict[str, float] = {}
     while time.time() < began + most_s:
@@ -60,7 +68,8 @@ def record(folder: Path, most_s: float) -> None:
                     last_heard[worker["name"]] = heard
                     state = (worker[name] for name in STATE)
                     counters = (worker["counters"][name] for name in COUNTERS)
-                    out.writerow((heard, worker["name"], *state, *counters))
+                    health = health_of(worker, status)
+                    out.writerow((heard, worker["name"], *state, *health, *counters))
             sys.stdout.flush()
             if status["exit_code"] is not None:
                 return

@@ -2,8 +2,9 @@
 """Shows where a job's time went, as tables in Markdown, from the files of record.py.
 
 For each long phase: when half, 90% and all of the machines had finished their last item; what
-threads, cores, links and disks did until the 90%; and what set the last machines apart. Times are
-right to the period of the samples, which is one to two seconds, and to the hosts' clocks.
+threads, cores, links and disks did until the 90%; what set the last machines apart; and what the
+job waited for. Times are right to the period of the samples, which is one to two seconds, and
+to the hosts' clocks.
 """
 
 import argparse
@@ -15,13 +16,17 @@ import itertools
 import math
 import re
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 WAITS = ("reads", "writes", "others", "sync")
 STATE = ("unix_s", "worker", "generation", "epoch", "phase", "stage", "items_done")
+HEALTH = ("weight", "slow_machines", "awaited_machine", "awaited_part", "awaiting_workers")
 NAMED_LAST_MACHINES = 3
+NAMED_WAITS = 5
+#: Below this weight a machine leaves its work to the others.
+SLOW_WEIGHT = 0.25
 #: A job stands still while less than this part of its usual CPU time is used.
 STANDSTILL = 0.2
 
@@ -44,7 +49,7 @@ class Worker:
         self.rows = sorted(rows, key=lambda row: float(row["unix_s"]))
         self.times = [float(row["unix_s"]) for row in self.rows]
         self.totals: dict[str, list[float]] = {}
-        for name in self.rows[0].keys() - {*STATE, "disk_bytes"}:
+        for name in self.rows[0].keys() - {*STATE, *HEALTH, "disk_bytes"}:
             values = [float(row[name]) for row in self.rows]
             rises = [0.0] + [b - a if b >= a else b for a, b in itertools.pairwise(values)]
             if name.startswith("waited_for_"):
@@ -175,9 +180,28 @@ class Job:
         )
 
     def rollbacks(self, phase: Phase) -> int:
-        rows = (row for name in self.machines for own in self.rows_of(name, phase) for row in own)
-        generations = {int(row["generation"]) for row in rows}
+        generations = {int(row["generation"]) for row in self.samples(phase)}
         return max(generations) - min(generations)
+
+    def samples(self, phase: Phase) -> list[Row]:
+        return [row for name in self.machines for own in self.rows_of(name, phase) for row in own]
+
+    def machines_below(self, weight: float, phase: Phase) -> float:
+        """How many had less than that weight, on average."""
+        is_below = [float(row.get("weight", 1)) < weight for row in self.samples(phase)]
+        return len(self.machines) * statistics.mean(is_below)
+
+    def waits(self, phase: Phase) -> Counter[str]:
+        """For how many seconds the average worker waited for whatever was awaited most."""
+        samples = self.samples(phase)
+        workers = sum(map(len, self.machines.values()))
+        seconds: Counter[str] = Counter()
+        for row in samples:
+            if row.get("awaited_machine"):
+                share = int(row["awaiting_workers"]) / workers / len(samples)
+                what = f"{row['awaited_part']} of {row['awaited_machine']}"
+                seconds[what] += share * (phase.end - phase.begin)
+        return seconds
 
     def fullest_disk_over_mean(self) -> float:
         peaks = [
@@ -209,9 +233,16 @@ def cells_of(use: dict[str, float]) -> list[str]:
     return ["; ".join(f"{use[name]:.0f}" for name in names).replace("nan", "-") for names in groups]
 
 
+def slowness_of(job: Job, phase: Phase) -> list[str]:
+    below = "; ".join(f"{job.machines_below(weight, phase):.1f}" for weight in (1, SLOW_WEIGHT))
+    waits = job.waits(phase)
+    longest = "; ".join(f"{what} {time:.0f}" for what, time in waits.most_common(NAMED_WAITS))
+    return [phase.name, below, f"{sum(waits.values()):.0f}", longest or "-"]
+
+
 def show(job: Job, least_share: float) -> None:
     whole_s = job.phases[-1].end - job.phases[0].begin
-    overview, last_ones = [], []
+    overview, last_ones, slowness = [], [], []
     for phase in job.phases:
         if (seconds := phase.end - phase.begin) <= least_share * whole_s:
             continue
@@ -223,6 +254,7 @@ def show(job: Job, least_share: float) -> None:
         overview.append(
             [phase.name, times, *use, job.longest_standstill(phase), job.rollbacks(phase)]
         )
+        slowness.append(slowness_of(job, phase))
         usual_items = statistics.median(job.items(name, phase) for name in names)
         for time, name in reversed(finishes[-NAMED_LAST_MACHINES:]):
             use = cells_of(job.use([name], phase.begin, phase.begin + time))
@@ -237,6 +269,9 @@ def show(job: Job, least_share: float) -> None:
     print_table(
         ["Phase", "Machine", "Finished, s", "Items, for the median's", *USE_TITLES], last_ones
     )
+    print("Slow machines, and what the average worker waited for.\n")
+    below = f"Machines of a weight below 1; below {SLOW_WEIGHT}"
+    print_table(["Phase", below, "Waits, s", "The longest, s"], slowness)
 
 
 def read_rows(path: Path) -> list[Row]:

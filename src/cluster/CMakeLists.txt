@@ -5,8 +5,8 @@ ea_library(membership
   DEPENDS ea_ledger_record)
 
 ea_library(health
-  SOURCES health/checkups.cc health/debts.cc health/scales.cc health/slow_machines.cc
-          health/vitals.cc
+  SOURCES health/awaited.cc health/checkups.cc health/debts.cc health/scales.cc
+          health/slow_machines.cc health/vitals.cc
   DEPENDS ea_membership ea_store)
 ea_protobuf(ea_health health/health.proto)
 

@@ -5,7 +5,7 @@ ea_library(status
   DEPENDS ea_base nlohmann_json::nlohmann_json)
 
 # How a worker finds that out.
-ea_library(recorder SOURCES recorder/accounts.cc recorder/recorder.cc DEPENDS ea_status ea_worker)
+ea_library(recorder SOURCES recorder/accounts.cc recorder/recorder.cc recorder/slowness.cc DEPENDS ea_status ea_worker)
 
 # The ways to show it. Workers don't link this part.
 ea_library(display

@@ -15,6 +15,10 @@ class Rounds {
   const std::vector<WorkerId>& children() const { return children_; }
   std::optional<WorkerId> parent() const { return parent_; }
 
+  /// A root is `deciding` once it has the parts of all workers.
+  enum class State { between_rounds, waiting, deciding };
+  State state() const { return state_; }
+
   /// Keeps a child's request until this worker gets to that round.
   void receive(Incoming call);
 
@@ -24,11 +28,16 @@ class Rounds {
   template <class Part>
   Task<Part> exchange(wire::Round::Kind kind, Part part, std::function<void(Part&, Part)> merge,
                       std::function<Task<>(Part&)> decide) {
+    state_ = State::waiting;
+    const Finally end([this] { state_ = State::between_rounds; });
     for (size_t child = 0; child < children_.size(); ++child) {
       const Payload payload = co_await part_of(kind, child);
       merge(part, wire::parse<Part>(payload.bytes.view()));
     }
-    if (!parent_) co_await decide(part);
+    if (!parent_) {
+      state_ = State::deciding;
+      co_await decide(part);
+    }
     Payload payload = Payload::of(Buffer::of(part.SerializeAsString()));
     if (parent_) {
       part.Clear();
@@ -53,6 +62,7 @@ class Rounds {
   std::array<std::vector<Incoming>, wire::Round::Kind_ARRAYSIZE> arrived_;
   std::vector<Incoming> held_;  // For `release`, which answers with `held_decision_`.
   Payload held_decision_;
+  State state_ = State::between_rounds;
   uint64_t link_bytes_ = 0;
   Signal arrival_;
 };

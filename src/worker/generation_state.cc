@@ -50,8 +50,10 @@ GenerationState::GenerationState(Context& context, Network& network, LedgerClien
           {.is_syncing = [this] { return is_syncing_; },
            .waiting_calls = observer_.waiting_calls,
            .heartbeat_times = [this] { return machine_watch_.take_heartbeat_times(); },
+           .state_of_round = [this] { return rounds_.state(); },
            .lacks_copies = [this] { return is_repairing() || fewest_copies() < 2; },
-           .are_disks_equal = [this] { return layout_ && !layout_->room().has_small_disks(); }}),
+           .are_disks_equal = [this] { return layout_ && !layout_->room().has_small_disks(); }},
+          [&patience](Duration pause) { patience.note_delay(pause); }),
       scope_([this](const std::exception_ptr& error) { on_error(error); }) {
   steps_.before_end([this] { return checkpointer_.take_last(run_); });
 }

@@ -44,6 +44,7 @@ class GenerationState {
   uint64_t run() const { return run_; }
   Time lease_until() const { return lease_.until(); }
   const MachineWaits& machine_waits() const { return peers_.machine_waits(); }
+  float own_weight() const { return peers_.weight(self()); }
   std::optional<Holdup> longest_holdup() const { return peers_.longest_holdup(); }
   void note_wait_for_lease() { lease_.note_wait(); }
 

@@ -43,6 +43,8 @@ def test_a_root_and_etcd_leader_is_out_while_its_link_is_narrow(make_hosts, star
 
     wait_until(lambda: status()["epoch"] > 2, "the first commits")
     with hosts.narrow_link(0, 2):
+        wait_until(lambda: [(sick, "link")] == [
+            (each["machine"], each["part"]) for each in status()["awaited"][:1]], "the wait to show")
         wait_until(lambda: shows("out", 2), "the host to be taken out")
         wait_until(lambda: hosts.leads_etcd(1) or hosts.leads_etcd(2), "another leader")
         assert f"{sick}: its link" in start("status", "--dir", hosts.folder(1)).succeeds().stdout
@@ -52,4 +54,6 @@ def test_a_root_and_etcd_leader_is_out_while_its_link_is_narrow(make_hosts, star
         launcher.succeeds()
     assert f"machine {sick} is sick: its link" in launchers[1].stderr
     start("report", "--dir", hosts.folder(1), "-o", "report.html").succeeds()
-    assert f"<td>{sick}</td><td>link</td>" in (folder / "report.html").read_text()
+    sick_table, _, waits = (folder / "report.html").read_text().partition("What the job waited for")
+    assert f"<td>{sick}</td><td>link</td>" in sick_table
+    assert f"<td>{sick}</td><td>link</td>" in waits

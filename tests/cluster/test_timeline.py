@@ -19,7 +19,8 @@ def write_machine(path, name, busy_s, stolen=0.0, drained_s=0):
     """It computes for `busy_s` of a phase of 100 s, of which it first waits 20 s for a write."""
     columns = runpy.run_path(RECORD)
     with path.open("w") as file:
-        out = csv.DictWriter(file, ["unix_s", "worker", *columns["STATE"], *columns["COUNTERS"]], 0)
+        names = (*columns["STATE"], *columns["HEALTH"], *columns["COUNTERS"])
+        out = csv.DictWriter(file, ["unix_s", "worker", *names], 0)
         out.writeheader()
         for now in range(101):
             worked = min(now, busy_s)
@@ -31,6 +32,10 @@ def write_machine(path, name, busy_s, stolen=0.0, drained_s=0):
                 "phase": "sort 1/1" if now < 100 else "next",
                 "stage": "computing" if now < busy_s else idle_stage,
                 "items_done": worked,
+                "weight": 0.1 if stolen else 1,
+                "awaited_machine": "slow" if now >= 50 else "",
+                "awaited_part": "processor",
+                "awaiting_workers": 16,
             }
             counters = {
                 "cpu_user_us": cpu_us,
@@ -55,6 +60,7 @@ def test_the_table_shows_the_tail_and_its_cause(folder):
     assert (threads, rates, standstill) == ("50; 0; 50; 0; 0", "0; 0; 8", "60")
     assert rows[5][:4] == ["sort", "slow", "95", "95 for 40"]
     assert rows[5][5].split("; ")[2] == "50"
+    assert rows[-1] == ["sort", "1.0; 1.0", "40", "processor of slow 40"]
 
 
 def test_a_machine_has_not_finished_while_its_writes_are_stuck(folder):

@@ -61,7 +61,8 @@ ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc
         DEPENDS ea_membership)
 ea_test(agent_test SOURCES ledger/agent/peer_table_test.cc ledger/agent/reconfiguration_test.cc
         DEPENDS ea_ledger_agent)
-ea_test(health_test SOURCES cluster/health/debts_test.cc cluster/health/scales_test.cc
+ea_test(health_test SOURCES cluster/health/awaited_test.cc cluster/health/debts_test.cc
+        cluster/health/scales_test.cc
         ledger/record/sick_leave_test.cc rpc/call_times_test.cc DEPENDS ea_health ea_sim)
 ea_test(metadata_test SOURCES cluster/metadata/metadata_test.cc DEPENDS ea_metadata)
 ea_test(ownership_test SOURCES cluster/ownership/herd_test.cc cluster/ownership/layout_test.cc

@@ -12,8 +12,9 @@
 namespace epocharray::health {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr int kSamplesPerPeriod = 8;
-constexpr float kIdleDiskShare = 0.25;
 /// The log names those for whom a sync has waited so many periods, and again after twice as many.
 constexpr uint32_t kPeriodsOfQuietWait = 32;
 constexpr size_t kMostNamed = 4;
@@ -22,31 +23,15 @@ constexpr int kMostAwaited = 8;
 
 float seconds_in(Duration time) { return std::chrono::duration<float>(time).count(); }
 
-/// In words, the machines for which `holds` is true. Empty if there are none.
-std::string name_machines(const Roster& roster, const std::function<bool(int)>& holds) {
-  std::vector<std::string> names;
-  for (int machine = 0; machine < roster.machines(); ++machine) {
-    if (holds(machine)) names.push_back(roster.machine_name(roster.members_on(machine).front().id));
+std::string describe_awaited(const AwaitedList& list, const Roster& roster) {
+  std::vector<std::string> texts;
+  for (const Awaited& each : list) {
+    if (texts.size() == kMostNamed) break;
+    texts.push_back(fmt::format(
+        "the {} {} {}", name_of(each.part()), each.part() == Awaited::LINK ? "to" : "on",
+        roster.machine_name(WorkerId{static_cast<uint16_t>(each.worker())})));
   }
-  if (const size_t count = names.size(); count > kMostNamed) {
-    names.resize(kMostNamed);
-    names.back() += fmt::format(" and {} more", count - kMostNamed);
-  }
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
-std::string describe_awaited(const Comparison& vitals, const Roster& roster) {
-  const std::string late = name_machines(roster, [&](int machine) {
-    return vitals[machine].sync_share() < float(roster.members_on(machine).size());
-  });
-  if (!late.empty()) return "the program on " + late;
-  const std::string refilling =
-      name_machines(roster, [&](int machine) { return vitals[machine].lacks_copies(); });
-  if (!refilling.empty()) return "the copies that are being made on " + refilling;
-  const std::string busy = name_machines(roster, [&](int machine) {
-    return vitals[machine].disk_share() >= kIdleDiskShare || vitals[machine].call_share() > 0;
-  });
-  return busy.empty() ? "the ledger" : "the disks or links of " + busy;
+  return texts.empty() ? "most machines" : fmt::format("{}", fmt::join(texts, ", "));
 }
 
 }  // namespace
@@ -57,6 +42,7 @@ Task<> Checkups::run() {
       peers_.roster().machines() >= kFewestMachines && context_.settings.ledger_folder.empty();
   Decision inherited = can_compare ? slow_machines_.decision() : Decision();
   inherited.clear_filling_workers();
+  inherited.clear_awaited();
   follow(std::move(inherited));
   if (!can_compare) co_return;
   if (!rounds_.parent()) scales_.emplace(peers_.roster(), slow_machines_.decision().weights());
@@ -72,6 +58,7 @@ Task<> Checkups::run() {
         co_await rounds_.exchange(wire::Round::HEALTH, std::move(mine), add, decide_all);
     const Decision& decision = all.decision();
     follow(decision);
+    note_pause_(std::chrono::round<Duration>(decision.longest_lag_s() * 1.0s));
     if (decision.has_removal() && speaks_against(decision.removal().machine()))
       co_await take_out(decision.removal(), decision.may_abort());
   }
@@ -92,6 +79,7 @@ Task<Part> Checkups::measure() {
   vitals.set_workers(1);
   vitals.set_lacks_copies(questions_.lacks_copies());
   vitals.set_network_bytes_per_s(static_cast<float>(network_bytes() - bytes_before) / seconds);
+  add_oldest_call(vitals);
   add_disk(vitals, seconds);
   Part part = with_waits(std::move(vitals), seconds);
   for (const auto& [machine, time] : questions_.heartbeat_times()) {
@@ -116,9 +104,25 @@ Task<> Checkups::sample(Vitals& vitals) {
     most_waiting_calls_ = std::max(most_waiting_calls_, waiting);
     const float wait = questions_.is_syncing() ? 1 : float(waiting) / float(most_waiting_calls_);
     vitals.set_wait_share(vitals.wait_share() + wait / kSamplesPerPeriod);
-    if (questions_.is_syncing())
-      vitals.set_sync_share(vitals.sync_share() + 1.0F / kSamplesPerPeriod);
+    vitals.set_longest_lag_s(std::max(vitals.longest_lag_s(), seconds_in(lag)));
+    const auto share_if = [](bool holds) { return holds ? 1.0F / kSamplesPerPeriod : 0; };
+    const Rounds::State state = questions_.state_of_round();
+    vitals.set_sync_share(vitals.sync_share() + share_if(questions_.is_syncing()));
+    vitals.set_round_share(vitals.round_share() + share_if(state != Rounds::State::between_rounds));
+    vitals.set_deciding_share(vitals.deciding_share() + share_if(state == Rounds::State::deciding));
   }
+}
+
+void Checkups::add_oldest_call(Vitals& vitals) const {
+  const std::optional<Holdup> holdup = peers_.longest_holdup();
+  if (!holdup || holdup->time < 1s) return;
+  OldCall& call = *vitals.mutable_oldest_call();
+  call.set_machine(peers_.roster().member(holdup->peer).machine);
+  call.set_part(holdup->part == Holdup::Part::link   ? Awaited::LINK
+                : holdup->part == Holdup::Part::disk ? Awaited::DISK
+                                                     : Awaited::WORKER);
+  call.set_seconds(seconds_in(holdup->time));
+  call.set_workers(1);
 }
 
 void Checkups::add_disk(Vitals& vitals, float seconds) {
@@ -165,15 +169,18 @@ Task<> Checkups::decide(Part& all) {
     waiting_periods_ = 0;
   }
   unsaved_periods_ += 1 - machines.usual_wait_share();
-  tell_of_long_wait(machines);
   const Time now = context_.loop.now();
   const Times times{period_of(context_.settings), now - std::exchange(decided_at_, now),
                     unsaved_periods_};
   if (slow_machines_.keeps_debts())
     settle_debts(slow_machines_.decision(), machines, peers_.roster(), times, decision);
+  *decision.mutable_awaited() = find_awaited(slow_machines_.decision().awaited(), machines,
+                                             peers_.roster(), times.period, decision);
+  tell_of_long_wait(machines, decision.awaited());
   std::vector<float> fills;
   for (const Vitals& machine : all.vitals()) {
     decision.mutable_filling_workers()->MergeFrom(machine.filling_workers());
+    decision.set_longest_lag_s(std::max(decision.longest_lag_s(), machine.longest_lag_s()));
     fills.push_back(machine.disk_fill() / float(machine.workers()));
   }
   decision.set_usual_disk_fill(median(std::move(fills)));
@@ -182,16 +189,16 @@ Task<> Checkups::decide(Part& all) {
   co_return;
 }
 
-void Checkups::tell_of_long_wait(const Comparison& machines) {
+void Checkups::tell_of_long_wait(const Comparison& machines, const AwaitedList& awaited) {
   bool does_any_wait = false;
   for (int machine = 0; machine < machines.machines(); ++machine)
-    does_any_wait |= machines[machine].sync_share() >= 1;
+    does_any_wait |= machines[machine].round_share() >= 1;
   waiting_periods_ = does_any_wait ? waiting_periods_ + 1 : 0;
   if (waiting_periods_ < kPeriodsOfQuietWait || !std::has_single_bit(waiting_periods_)) return;
   context_.log(LogLevel::info,
                fmt::format("a sync has waited {:.0f} s or more for {}",
                            seconds_in(waiting_periods_ * period_of(context_.settings)),
-                           describe_awaited(machines, peers_.roster())));
+                           describe_awaited(awaited, peers_.roster())));
 }
 
 void Checkups::tell_of(const wire::Sickness& sickness) {

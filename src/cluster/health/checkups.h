@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/health/awaited.h"
 #include "cluster/health/scales.h"
 #include "cluster/health/slow_machines.h"
 #include "cluster/health/vitals.h"
@@ -21,19 +22,23 @@ class Checkups {
     std::function<int()> waiting_calls;
     /// As MachineWatch::take_heartbeat_times.
     std::function<std::map<int, Duration>()> heartbeat_times;
+    std::function<Rounds::State()> state_of_round;
     std::function<bool()> lacks_copies;
     /// Unequal disks are rationed by their room, and are meant to fill unequally.
     std::function<bool()> are_disks_equal;
   };
 
+  /// `note_pause` is told in each period for how long any machine has stood still at most.
   Checkups(Context& context, Peers& peers, Store& store, LedgerClient& ledger,
-           SlowMachines& slow_machines, Questions questions)
+           SlowMachines& slow_machines, Questions questions,
+           std::function<void(Duration)> note_pause)
       : context_(context),
         peers_(peers),
         store_(store),
         ledger_(ledger),
         slow_machines_(slow_machines),
-        questions_(std::move(questions)) {}
+        questions_(std::move(questions)),
+        note_pause_(std::move(note_pause)) {}
 
   /// Every member must run it. It throws EpochAborted once it has started a view change.
   Task<> run();
@@ -43,12 +48,13 @@ class Checkups {
   int own_machine() const { return peers_.roster().member(peers_.self()).machine; }
   Task<Part> measure();
   Task<> sample(Vitals& vitals);
+  void add_oldest_call(Vitals& vitals) const;
   void add_disk(Vitals& vitals, float seconds);
   Part with_waits(Vitals vitals, float seconds);
   uint64_t network_bytes() const;
 
   Task<> decide(Part& all);
-  void tell_of_long_wait(const Comparison& machines);
+  void tell_of_long_wait(const Comparison& machines, const AwaitedList& awaited);
   void follow(Decision decision);
   void tell_of(const wire::Sickness& sickness);
   bool speaks_against(const std::string& machine) const;
@@ -60,6 +66,7 @@ class Checkups {
   LedgerClient& ledger_;
   SlowMachines& slow_machines_;
   Questions questions_;
+  std::function<void(Duration)> note_pause_;
   Rounds rounds_{context_, peers_};
   std::vector<Duration> machine_waits_;  // A bookmark in those of `peers_`.
   uint64_t periods_ = 0;
@@ -71,7 +78,7 @@ class Checkups {
   Time decided_at_ = context_.loop.now();
   Epoch epoch_{};
   float unsaved_periods_ = 0;     // Those of this epoch, less the waits.
-  uint32_t waiting_periods_ = 0;  // In which some worker has only waited in this epoch's sync.
+  uint32_t waiting_periods_ = 0;  // In which some worker has only waited in this epoch's rounds.
 };
 
 }  // namespace epocharray::health

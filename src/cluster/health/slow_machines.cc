@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/malformed.h"
 #include "cluster/health/vitals.h"
 #include "cluster/membership/reach.h"
 #include "ledger/record/sick_leave.h"
@@ -30,7 +31,15 @@ wire::Sickness sickness_of(const Weight& weight, const Roster& roster) {
 
 std::vector<wire::Sickness> SlowMachines::note(Decision decision, const Roster& roster) {
   decision_ = std::move(decision);
-  has_been_member_ = true;
+  noted_at_ = context_.loop.now();
+  const Duration period = period_of(context_.settings);
+  for (const Awaited& awaited : decision_.awaited()) {
+    const WorkerId worker{static_cast<uint16_t>(awaited.worker())};
+    if (!roster.contains(worker)) throw Malformed("list of what is awaited");
+    const float share = std::min(1.0F, awaited.workers() / float(roster.size()));
+    waits_[{roster.machine_name(worker), awaited.part()}] +=
+        std::chrono::round<Duration>(period * share);
+  }
   const std::set<std::string> before = std::exchange(relieved_, {});
   std::vector<wire::Sickness> found;
   for (const Weight& weight : decision_.weights()) {
@@ -39,19 +48,30 @@ std::vector<wire::Sickness> SlowMachines::note(Decision decision, const Roster& 
     const std::string& name = sickness.machine();
     if (weight.slow_periods() < kSlowPeriodsToShow && !before.contains(name)) continue;
     relieved_.insert(name);
-    if (ever_relieved_.insert_or_assign(name, sickness).second) found.push_back(sickness);
+    if (!ever_relieved_.contains(name)) found.push_back(sickness);
+    History& history = ever_relieved_[name];
+    history.latest = sickness;
+    if (sickness.slowdown() > history.worst.slowdown()) history.worst = sickness;
+    history.time += period;
   }
   return found;
 }
 
+bool SlowMachines::is_decision_fresh() const {
+  return noted_at_ && context_.loop.now() - *noted_at_ < 2 * period_of(context_.settings);
+}
+
 std::map<std::string, SlowMachines::Entry> SlowMachines::all() const {
   std::map<std::string, Entry> all;
-  for (const auto& [name, sickness] : ever_relieved_)
-    all[name] = {sickness, relieved_.contains(name) ? State::relieved : State::recovered};
+  for (const auto& [name, history] : ever_relieved_) {
+    all[name] = relieved_.contains(name) ? Entry{history.latest, State::relieved, history.time}
+                                         : Entry{history.worst, State::recovered, history.time};
+  }
   for (const wire::SickLeave& leave : ledger_.record().sick_leaves()) {
     const std::string& name = leave.sickness().machine();
-    if (leave.is_out() || !all.contains(name))
-      all[name] = {leave.sickness(), leave.is_out() ? State::out : State::recovered};
+    if (!leave.is_out() && all.contains(name)) continue;
+    all[name].sickness = leave.sickness();
+    all[name].state = leave.is_out() ? State::out : State::recovered;
   }
   return all;
 }
@@ -70,7 +90,7 @@ Task<> SlowMachines::end_own_leaves(Network& network) {
       const int least_periods = (is_link ? kPeriodsOutForLink : kPeriodsOut)
                                 << std::min(leave->times() - 1, kMostDoublings);
       // A host that has been started anew may have been repaired, and need not wait.
-      if (has_been_member_ && periods_out < least_periods) continue;
+      if (noted_at_ && periods_out < least_periods) continue;
       const bool is_fit = co_await is_link_fit(context_.loop, network, ledger_.record());
       if (!is_fit) continue;
     }

@@ -24,10 +24,19 @@ void add(Vitals& into, const Vitals& other) {
   into.set_workers(into.workers() + other.workers());
   into.set_call_share(into.call_share() + other.call_share());
   into.set_sync_share(into.sync_share() + other.sync_share());
+  into.set_round_share(into.round_share() + other.round_share());
+  into.set_deciding_share(into.deciding_share() + other.deciding_share());
+  if (other.has_oldest_call()) {
+    OldCall& call = *into.mutable_oldest_call();
+    const uint32_t workers = call.workers() + other.oldest_call().workers();
+    if (other.oldest_call().seconds() > call.seconds()) call = other.oldest_call();
+    call.set_workers(workers);
+  }
   into.set_network_bytes_per_s(into.network_bytes_per_s() + other.network_bytes_per_s());
   into.set_wait_share(into.wait_share() + other.wait_share());
   into.mutable_heartbeats_s()->MergeFrom(other.heartbeats_s());
   into.set_lag_s(std::max(into.lag_s(), other.lag_s()));
+  into.set_longest_lag_s(std::max(into.longest_lag_s(), other.longest_lag_s()));
   into.set_lacks_copies(into.lacks_copies() || other.lacks_copies());
   into.set_disk_share(std::max(into.disk_share(), other.disk_share()));
   into.set_request_s(std::max(into.request_s(), other.request_s()));

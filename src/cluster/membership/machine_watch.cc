@@ -7,6 +7,11 @@ namespace {
 
 constexpr int kWatchers = 3;
 constexpr int kTicksPerTimeout = 50;
+/// To wait costs a little at each real loss, and a false alarm costs the unsaved work and two view
+/// changes. So the wait is a tenth of that work, and this for each machine: a large job also has
+/// more machines that may pause (journal/starved-machines.md).
+constexpr int kUnsavedTimeOverWait = 10;
+constexpr Duration kWaitPerMachine = std::chrono::milliseconds(8);
 
 }  // namespace
 
@@ -48,6 +53,12 @@ void MachineWatch::start() {
   if (!watched_.empty()) scope_.spawn(keep_watch());
 }
 
+Duration MachineWatch::limit_for(const Watched& watched) const {
+  const Duration unsaved = context_.loop.now() - epoch_began_ - watched.silence;
+  return std::max(patience_.limit(),
+                  unsaved / kUnsavedTimeOverWait + peers_.roster().machines() * kWaitPerMachine);
+}
+
 Task<> MachineWatch::keep_watch() {
   const Duration tick = Duration(context_.settings.failure_timeout) / kTicksPerTimeout;
   for (;;) {
@@ -57,12 +68,14 @@ Task<> MachineWatch::keep_watch() {
     const Time due = context_.loop.now() + tick;
     co_await sleep(context_.loop, tick);
     patience_.note_delay(context_.loop.now() - due);
+    if (std::exchange(epoch_, peers_.stamp().epoch) != peers_.stamp().epoch)
+      epoch_began_ = context_.loop.now();
     for (Watched& watched : watched_) {
       if (!context_.settings.adapts_timeouts || !watched.is_asked || !watched.has_answered)
         continue;
       watched.silence += tick;
       // Asking before the limit opens the connections to the other watchers in good time.
-      if (2 * watched.silence >= patience_.limit() && !watched.is_confirming)
+      if (2 * watched.silence >= limit_for(watched) && !watched.is_confirming)
         scope_.spawn(confirm_and_accuse(watched));
     }
   }
@@ -111,7 +124,7 @@ Task<> MachineWatch::confirm_and_accuse(Watched& watched) {
   }
   co_await asking.wait();
   watched.is_confirming = false;
-  if (confirmations + 1 < watchers_per_machine() || watched.silence < patience_.limit()) co_return;
+  if (confirmations + 1 < watchers_per_machine() || watched.silence < limit_for(watched)) co_return;
 
   context_.counters.add(Counter::early_suspicions);
   abort_({.message = fmt::format(
@@ -133,7 +146,7 @@ void MachineWatch::answer(Incoming confirm_silence) const {
   const auto machine = static_cast<int>(confirm_silence.request().confirm_silence().machine());
   const auto watched = std::ranges::find(watched_, machine, &Watched::machine);
   wire::Reply reply;
-  reply.set_is_silent(watched != watched_.end() && watched->silence >= patience_.limit());
+  reply.set_is_silent(watched != watched_.end() && watched->silence >= limit_for(*watched));
   confirm_silence.reply(std::move(reply));
 }
 

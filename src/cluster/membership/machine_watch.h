@@ -11,7 +11,8 @@ namespace epocharray {
 
 /// Each machine has three *watchers* on three other machines, which send it heartbeats all the
 /// time. It is given up early only if each of them has run out of Patience, and they can still hear
-/// each other. So one stalled link accuses nobody, and nor does a machine that is itself slow or
+/// each other. They wait the longer, the more a false alarm would cost.
+/// So one stalled link accuses nobody, and nor does a machine that is itself slow or
 /// cut off. Whatever this leaves in doubt is left to the failure timeout, in Peers. So is a machine
 /// of low weight.
 ///
@@ -47,6 +48,7 @@ class MachineWatch {
   WorkerId worker_in_turn(int machine, int turn) const;
   WorkerId watcher_of(int machine, int turn) const;
 
+  Duration limit_for(const Watched& watched) const;
   Task<> keep_watch();
   Task<> send_heartbeat(Watched& watched);
   Task<> confirm_and_accuse(Watched& watched);
@@ -59,6 +61,8 @@ class MachineWatch {
   const std::function<bool()> can_spare_machine_;
   const Abort abort_;
   std::deque<Watched> watched_;
+  Epoch epoch_ = peers_.stamp().epoch;
+  Time epoch_began_ = context_.loop.now();
   Scope scope_;
 };
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cluster/membership/timeouts.h"
+#include "ledger/record/quorum.h"
 
 namespace epocharray {
 namespace {
@@ -15,6 +16,10 @@ constexpr double kMarginOverDelays = 4;
 constexpr int kTimeoutsToHalveDelay = 6;
 /// A false alarm costs a large job about ten seconds, so this keeps their cost near 1%.
 constexpr int kTimeoutsToHalveAlarm = 240;
+/// Among many machines some are likely to pause, so a job has first to show that none does. It
+/// begins as if it had seen this delay for each machine beyond a few.
+constexpr Duration kAssumedDelayPerMachine = std::chrono::milliseconds(50);
+constexpr int kFewMachines = 16;
 
 }  // namespace
 
@@ -46,6 +51,8 @@ void Patience::note_delay(Duration delay) {
 }
 
 void Patience::note_members(const wire::LedgerRecord& record) {
+  note_delay(std::max(0, machines_of_members(record).size() - kFewMachines) *
+             kAssumedDelayPerMachine);
   if (const wire::Suspicion* suspicion = early_suspicion(record)) {
     suspected_process_ = suspicion->suspected_process();
     awaited_until_ = context_.loop.now() + context_.settings.failure_timeout;
@@ -57,6 +64,7 @@ void Patience::note_members(const wire::LedgerRecord& record) {
   suspected_process_.reset();
   context_.counters.add(Counter::false_alarms);
   for_alarms_s_ = {2 * limit_for_alarms_s(), context_.loop.now()};
+  note_delay(context_.settings.failure_timeout);  // The abort has hidden how long that pause was.
 }
 
 }  // namespace epocharray

@@ -6,15 +6,16 @@
 
 namespace epocharray {
 
-/// The limit starts at a seventh of the failure timeout, and follows what the worker has seen. It
-/// is several times the longest recent delay, and it doubles with each recent false alarm. It may
-/// so pass the failure timeout, which then decides alone. This outlives generations.
+/// The limit starts at a seventh of the failure timeout, or higher in a large job. It follows what
+/// the worker has seen: it is several times the longest recent delay, and it doubles with each
+/// recent false alarm. It may so pass the failure timeout, which then decides alone. This outlives
+/// generations.
 class Patience {
  public:
   explicit Patience(Context& context) : context_(context) {}
 
   Duration limit() const;
-  /// A heartbeat was answered this late, or this worker's own timer fired this late.
+  /// A heartbeat was answered this late, or a timer of any member fired this late.
   void note_delay(Duration delay);
   /// Call it with the record of each generation that this worker joins. A process that was given
   /// up early, and is a member now, shows a false alarm.

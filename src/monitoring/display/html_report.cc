@@ -213,16 +213,31 @@ std::string core_table(const std::vector<Account>& phases, const Account& total)
           fmt::format("<div class=legend>{}</div>", legend));
 }
 
-std::string sick_machine_table(const std::vector<SickMachine>& machines) {
+std::string sick_machine_table(std::span<const SickMachine> machines) {
+  constexpr size_t kMaxRows = 40;
+  if (machines.empty()) return "";
   std::string rows;
-  for (const SickMachine& sick : machines) {
+  const size_t shown = std::min(machines.size(), kMaxRows);
+  for (const SickMachine& sick : machines.first(shown)) {
     rows += row(escaped(sick.machine), escaped(sick.part), fmt::format("{:.0f}", sick.slowdown),
-                treatment_of(sick));
+                time_text(sick.seconds), treatment_of(sick));
   }
-  if (rows.empty()) return "";
+  const size_t more = machines.size() - shown;
   return section(
-      "Sick machines", "Have these looked at.",
-      table("plain", {"Machine", "Part", "Times as slow as the others'", "In the end"}, rows));
+      "Sick machines",
+      "Have these looked at." + (more == 0 ? "" : fmt::format(" {} more are left out.", more)),
+      table("plain", {"Machine", "Part", "Times as slow as the others'", "For", "In the end"},
+            rows));
+}
+
+std::string wait_table(const std::vector<TotalWait>& waits) {
+  if (waits.empty()) return "";
+  std::string rows;
+  for (const TotalWait& wait : waits)
+    rows += row(escaped(wait.machine), escaped(wait.part), time_text(wait.seconds));
+  return section("What the job waited for",
+                 "In syncs, at the ends of loops, and in calls that took over a second.",
+                 table("plain", {"Machine", "Part", "Wait of the average worker"}, rows));
 }
 
 std::string slow_machine_table(const History& history) {
@@ -295,6 +310,7 @@ std::string html_report(const Status& status, std::string_view picture_png) {
             core_table(phases, total);
   }
   body += "<div class=pair>" + slow_machine_table(history) + straggler_table(history) + "</div>";
+  body += wait_table(summary.foremost.total_waits);
   body += hot_block_table(history);
   body += abort_table(status);
   return fmt::format("{}{}</title>\n<style>{}</style>\n<body>{}</body></html>\n", kReportBeginning,

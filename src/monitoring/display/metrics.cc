@@ -82,9 +82,7 @@ void add_job(Page& page, const Status& status, const Summary& summary) {
 
 void add_sick_machines(Page& page, const std::vector<SickMachine>& machines) {
   page.single("sick_machines", "The machines that get less work, or are out, for being slow.",
-              double(std::ranges::count_if(machines, [](const SickMachine& sick) {
-                return sick.state != SickMachine::State::recovered;
-              })));
+              double(count_slow(machines)));
   if (machines.empty()) return;
   page.family("machine_slowdown_ratio",
               "Of a machine that has been sick. 1 once it has recovered.");
@@ -92,6 +90,21 @@ void add_sick_machines(Page& page, const std::vector<SickMachine>& machines) {
     page.sample(label("machine", sick.machine),
                 sick.state == SickMachine::State::recovered ? 1 : sick.slowdown);
   }
+}
+
+void add_waits(Page& page, const Summary& summary) {
+  const auto labels = [](const auto& wait) {
+    std::string text = label("machine", wait.machine);
+    text.back() = ',';
+    return text + label("part", wait.part).substr(1);
+  };
+  if (!summary.awaited.empty())
+    page.family("awaiting_workers", "How many workers wait for that part of that machine.");
+  for (const AwaitedMachine& each : summary.awaited) page.sample(labels(each), each.workers);
+  const std::vector<TotalWait>& totals = summary.foremost.total_waits;
+  if (!totals.empty())
+    page.family("awaited_seconds_total", "How long the job's average worker has waited for it.");
+  for (const TotalWait& each : totals) page.sample(labels(each), each.seconds);
 }
 
 void add_checkpoints(Page& page, const CheckpointStatus& checkpoint) {
@@ -117,6 +130,8 @@ void add_workers(Page& page, const Status& status, const Summary& summary) {
        [&](const WorkerState&, size_t index) {
          return std::ranges::count(summary.waiting_for, index);
        });
+  each("weight_ratio", "Its machine's part of an even share of the copies. Below 1 if it is slow.",
+       [](const WorkerState& worker, size_t) { return worker.weight; });
   each("disk_quota_bytes", "Its --disk.",
        [](const WorkerState& worker, size_t) { return worker.disk_quota_bytes; });
   for (const auto& counter : summary.foremost.counters) {
@@ -137,6 +152,7 @@ std::string metrics_text(const Status& status) {
   Page page;
   add_job(page, status, summary);
   add_sick_machines(page, summary.foremost.sick_machines);
+  add_waits(page, summary);
   add_checkpoints(page, status.checkpoint);
   add_workers(page, status, summary);
   return page.text();

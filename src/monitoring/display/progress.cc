@@ -38,12 +38,17 @@ std::vector<std::string> figures_of(const Status& status, const Summary& summary
     figures.push_back(end_text(job.run.seconds_left));
   }
   if (summary.repairing) figures.emplace_back("rebuilding copies");
-  if (!summary.awaited.empty()) {
+  const bool is_wait_of_note =
+      !summary.awaited.empty() && (summary.awaited[0].part != "program" ||
+                                   summary.awaited[0].seconds >= kLeastSecondsToShowWait);
+  if (is_wait_of_note) {
     figures.push_back("waiting for " + awaited_text(summary, 1));
   } else if (job.phase_s > kLeastSecondsToShowWait && !summary.waiting_for.empty() &&
              summary.waiting_for.size() <= size_t(summary.workers_seen) / 4 + 1) {
     figures.push_back("waiting for " + laggards_text(status, summary, 1));
   }
+  if (const size_t slow = count_slow(job.sick_machines); slow > 0)
+    figures.push_back(count_text(slow, "slow machine"));
   if (status.recent_s == 0) return figures;
   const Traffic& recent = status.recent_traffic;
   const auto rate = [&](uint64_t bytes) { return bytes_text(double(bytes) / status.recent_s); };

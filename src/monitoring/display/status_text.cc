@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxWorkerRows = 32;
 constexpr size_t kMaxLaggardNames = 4;
+constexpr size_t kMaxSickLines = 6;
 
 std::string doing(const WorkerState& worker) {
   if (worker.stage > Stage::starting && worker.stage < Stage::left && is_silent(worker)) {
@@ -108,6 +109,19 @@ std::string set_aside_text(const std::vector<SetAsideFolder>& folders) {
                      more == 0 ? "" : fmt::format(" and {} more (see --json)", more));
 }
 
+std::vector<std::string> sick_lines(std::span<const SickMachine> machines) {
+  std::vector<std::string> lines;
+  for (const SickMachine& sick : machines.first(std::min(machines.size(), kMaxSickLines))) {
+    lines.push_back(fmt::format("{}: its {} was {:.0f} times as slow as the others'; {}",
+                                sick.machine, sick.part, sick.slowdown, treatment_of(sick)));
+  }
+  if (const auto rest = machines.subspan(lines.size()); !rest.empty()) {
+    lines.push_back(fmt::format("and {} more, of which {} still slow: see --json", rest.size(),
+                                count_slow(rest)));
+  }
+  return lines;
+}
+
 std::string margin_text(Margin margin, bool is_disk_shared) {
   if (margin == Margin::nothing) return "no loss of a machine for certain";
   if (margin == Margin::pretend_machine)
@@ -182,10 +196,7 @@ std::string status_text(const Status& status) {
   add("aside", set_aside_text(status.set_aside));
   add("lately", traffic_text(status));
   add("aborts", aborts_text(status.history));
-  for (const SickMachine& sick : job.sick_machines) {
-    add("sick", fmt::format("{}: its {} was {:.0f} times as slow as the others'; {}", sick.machine,
-                            sick.part, sick.slowdown, treatment_of(sick)));
-  }
+  for (const std::string& line : sick_lines(job.sick_machines)) add("sick", line);
   add("silent", fmt::format("{}", fmt::join(status.silent_hosts, ", ")));
   return text + "\n" + worker_table(status, summary);
 }

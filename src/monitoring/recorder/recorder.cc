@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "ledger/record/drains.h"
-#include "ledger/record/sick_leave.h"
 #include "monitoring/recorder/accounts.h"
+#include "monitoring/recorder/slowness.h"
 #include "monitoring/status/history.h"
 #include "recovery/margin.h"
 
@@ -22,28 +22,6 @@ constexpr size_t kMaxCauseBytes = 500;
 constexpr uint32_t kLeastHotRequests = 2;
 /// The kernel counts in ticks of 10 ms, so quick syncs leave their usage to a later one.
 constexpr Duration kLeastUsagePeriod = 50ms;
-
-std::vector<monitoring::SickMachine> sick_machines_in(const health::SlowMachines& slow_machines) {
-  using Known = health::SlowMachines::State;
-  using State = monitoring::SickMachine::State;
-  std::vector<monitoring::SickMachine> machines;
-  for (const auto& [name, slow] : slow_machines.all()) {
-    const State state = slow.state == Known::relieved ? State::relieved
-                        : slow.state == Known::out    ? State::out
-                                                      : State::recovered;
-    machines.push_back({name, name_of(slow.sickness.part()), slow.sickness.slowdown(), state});
-  }
-  return machines;
-}
-
-monitoring::AwaitedMachine awaited_by(const GenerationState& generation_state) {
-  constexpr std::array kPartNames{"link", "disk", "worker"};
-  const std::optional<Holdup> holdup = generation_state.longest_holdup();
-  if (!holdup || holdup->time < 1s) return {};
-  return {generation_state.roster().machine_name(holdup->peer),
-          kPartNames.at(static_cast<size_t>(holdup->part)),
-          std::chrono::duration<double>(holdup->time).count(), 1};
-}
 
 }  // namespace
 
@@ -382,6 +360,7 @@ monitoring::Update Recorder::take_update() {
   state.is_count_stale = state.stage <= Stage::recovering && !is_blocked && !worker_->has_failure();
   state.traffic = traffic();
   state.sick_machines = sick_machines_in(worker_->slow_machines());
+  state.total_waits = total_waits_in(worker_->slow_machines());
   state.drained_machines = drained_for_good(worker_->ledger_record());
   state.counters = counters();
   state.run.fraction_done = pace_.fraction_done();
@@ -399,6 +378,8 @@ monitoring::Update Recorder::take_update() {
     state.items = loop.items;
     state.repairing = generation_state->is_repairing();
     state.awaited = awaited_by(*generation_state);
+    state.awaited_by_job = awaited_by_job(worker_->slow_machines(), generation_state->roster());
+    state.weight = generation_state->own_weight();
   }
   return {std::move(state), std::exchange(news_, {})};
 }

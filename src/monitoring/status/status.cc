@@ -81,6 +81,7 @@ std::vector<size_t> laggards(const std::vector<WorkerState>& workers, const Work
 
 std::vector<AwaitedMachine> awaited_by(const std::vector<WorkerState>& workers,
                                        const WorkerState& foremost) {
+  if (!foremost.awaited_by_job.empty() && !is_silent(foremost)) return foremost.awaited_by_job;
   std::vector<AwaitedMachine> all;
   for (const WorkerState& worker : workers) {
     const AwaitedMachine& own = worker.awaited;
@@ -291,7 +292,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunProgress, words, fraction_done, seconds_le
 NLOHMANN_JSON_SERIALIZE_ENUM(SickMachine::State, {{SickMachine::State::relieved, "relieved"},
                                                   {SickMachine::State::out, "out"},
                                                   {SickMachine::State::recovered, "recovered"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SickMachine, machine, part, slowdown, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SickMachine, machine, part, slowdown, state,
+                                                seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TotalWait, machine, part, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AwaitedMachine, machine, part, seconds, workers)
 // A folder may have the status of an earlier version, which lacks some of these.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stale, stage, silent_s,
@@ -299,7 +302,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerState, name, is_count_stal
                                                 survives, generation, epoch, phase, phase_s,
                                                 trouble, repairing, awaits_repairs, run, items_done,
                                                 items, disk_quota_bytes, traffic, counters,
-                                                sick_machines, drained_machines, awaited)
+                                                sick_machines, drained_machines, awaited,
+                                                awaited_by_job, total_waits, weight)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Update, state, news)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Status, program, started_unix_s, seconds, outcome, workers,
                                    silent_hosts, recent_traffic, recent_s, history)
@@ -337,6 +341,11 @@ const char* treatment_of(const SickMachine& sick) {
   return kWords.at(static_cast<size_t>(sick.state));
 }
 
+size_t count_slow(std::span<const SickMachine> machines) {
+  return machines.size() -
+         std::ranges::count(machines, SickMachine::State::recovered, &SickMachine::state);
+}
+
 std::string to_line(const Update& update) { return dump(update); }
 
 std::string to_line(const Status& status) {
@@ -367,6 +376,7 @@ std::string to_line(const Status& status) {
               {"sick_machines", job.sick_machines},
               {"trouble", job.trouble},
               {"awaited", summary.awaited},
+              {"total_waits", job.total_waits},
               {"fraction_done", or_null(summary.fraction_done)},
               {"seconds_left", or_null(summary.seconds_left)},
               {"run", job.run.words.empty() ? json() : json(job.run)},

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string_view>
 
 #include "base/margin.h"
@@ -43,16 +44,26 @@ struct SickMachine {
   std::string part;  ///< "link", "disk" or "processor".
   double slowdown = 0;
   State state = State::relieved;
+  double seconds = 0;  ///< For how long it has been relieved in all.
 };
 /// What the job does about it, in words.
 const char* treatment_of(const SickMachine& sick);
+/// Those that have not recovered.
+size_t count_slow(std::span<const SickMachine> machines);
 
-/// A machine that has left calls unanswered for over a second.
+/// A machine that workers wait for.
 struct AwaitedMachine {
   std::string machine;
-  std::string part;    ///< "link", "disk" or "worker", as in rpc/resender.h.
+  std::string part;    ///< As in cluster/health/awaited.h.
   double seconds = 0;  ///< Of the longest wait.
   int workers = 0;     ///< How many have waited for it longer than for any other.
+};
+
+/// How long the job's average worker has waited for that part of that machine, in all.
+struct TotalWait {
+  std::string machine;
+  std::string part;
+  double seconds = 0;
 };
 
 struct WorkerState {
@@ -75,9 +86,15 @@ struct WorkerState {
   std::string trouble;  ///< What it is recovering from, or what keeps the job from going on.
   bool repairing = false;
   bool awaits_repairs = false;  ///< Of any worker, on whatever host.
-  AwaitedMachine awaited;       ///< Its `workers` is 1, or 0 if there is none.
+  /// What has left its oldest call unanswered for over a second. Its `workers` is 1, or else 0.
+  AwaitedMachine awaited;
+  /// What the whole job waits for. Empty also in a job that is too small to compare its machines,
+  /// and while a silent machine holds up the news.
+  std::vector<AwaitedMachine> awaited_by_job;
+  std::vector<TotalWait> total_waits;  ///< The longest few, in order.
+  double weight = 1;                   ///< Of its machine (rpc/weights.h).
   RunProgress run;
-  std::vector<SickMachine> sick_machines;
+  std::vector<SickMachine> sick_machines;  ///< Those that are slow now come first.
   std::set<std::string> drained_machines;  ///< For good.
 
   /// For the present parallel loop: the items that this worker has finished, and its finished and

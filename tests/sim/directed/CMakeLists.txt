@@ -10,7 +10,8 @@ ea_test(sim_directed_test COMPUTES SHARDS 6
 
 ea_test(sim_quotas_test COMPUTES SHARDS 6 SOURCES quotas_test.cc script.cc DEPENDS ea_sim_job)
 
-ea_test(sim_large_cluster_test COMPUTES SOURCES large_cluster_test.cc script.cc DEPENDS ea_sim_job)
+ea_test(sim_large_cluster_test COMPUTES SOURCES large_cluster_test.cc starvation_test.cc script.cc
+        DEPENDS ea_sim_job)
 
 ea_test(sim_codec_test COMPUTES SOURCES codec_test.cc script.cc DEPENDS ea_sim_job)
 set(fastest_kernels _ZN10epocharray5codec15fastest_kernelsEv)

@@ -186,6 +186,24 @@ TEST(Summary, NamesTheMachineThatMostWorkersAwait) {
   EXPECT_THAT(status_text(parsed), testing::HasSubstr("the disk on node1 (1 worker, 30"));
 }
 
+TEST(Summary, OneHostShowsWhatAllOf400WaitForAndHowManyAreSlow) {
+  Status status = status_of({Stage::drained});
+  WorkerState& worker = status.workers[0];
+  worker.awaited = {"node1", "disk", 2, 1};
+  worker.awaited_by_job = {{"node7", "processor", 4, 399}};
+  worker.total_waits = {{"node7", "processor", 12}};
+  worker.sick_machines.assign(35, {"node7", "processor", 5});
+  worker.sick_machines.resize(300, {"node9", "link", 5, SickMachine::State::recovered});
+  const Status parsed = parse_status(to_line(status)).value();
+  using testing::HasSubstr;
+  EXPECT_THAT(status_text(parsed), HasSubstr("awaits   the processor on node7 (399 workers, 4"));
+  EXPECT_THAT(status_text(parsed), HasSubstr("and 294 more, of which 29 still slow"));
+  EXPECT_THAT(progress_line(parsed), HasSubstr("waiting for the processor on node7"));
+  EXPECT_THAT(progress_line(parsed), HasSubstr("35 slow machines"));
+  EXPECT_THAT(metrics_text(parsed),
+              HasSubstr(R"(awaited_seconds_total{machine="node7",part="processor"} 12)"));
+}
+
 TEST(Summary, ASyncWaitsForThoseThatAreFurthestBehind) {
   using enum Stage;
   const auto waiting_for = [](const Status& status) { return Summary(status).waiting_for; };

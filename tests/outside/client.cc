@@ -15,9 +15,13 @@ namespace {
 
 // Counters that show whether a job took the paths that the workload aims at.
 constexpr std::string_view kPaths[] = {
-    "neighbour_copies", "neighbour_file_reads",  "neighbour_reads_in_vain", "frames_kept",
-    "part_fetches",     "update_blocks_spilled", "batches_withdrawn",       "log_runs_spilled",
-    "parts_prefetched", "extents_placed",        "backups_placed",          "backup_hints_ignored"};
+    "neighbour_copies",     "neighbour_file_reads", "neighbour_reads_in_vain",
+    "frames_kept",          "part_fetches",         "update_blocks_spilled",
+    "batches_withdrawn",    "log_runs_spilled",     "parts_prefetched",
+    "extents_placed",       "backups_placed",       "backup_hints_ignored",
+    "connections_replaced", "calls_resent",         "repeats_dropped",
+    "blocks_held_back",     "replicas_abandoned",   "blocks_copied_for_moves",
+    "moves_recalled",       "late_writes_refused"};
 
 // What this process touched last, which its cache is likely to hold. It outlives attempts.
 class Recent {
@@ -57,6 +61,7 @@ class Attempt {
 
   void Run() {
     const std::string parent = job_.attribute("last").value_or("");
+    const bool is_recovery = !parent.ends_with('-' + std::to_string(job_.generation()));
     Event begin("begin");
     begin.Add("rank", job_.rank()).Add("size", job_.size()).Add("run", settings_.run);
     begin.Add("machine", Machine());
@@ -73,13 +78,15 @@ class Attempt {
     ReadRecentBlocks();
     if (fs::exists(settings_.folder / "small-reads")) ReadAndChangeTheSameParts();
     if (plan_.OneIn(2)) Accumulate(job_.open("sums"));
+    // After a loss, what was streamed must be read before it is replaced.
+    if (job_.attribute("stream") == "yes" && !is_recovery) Stream();
     for (int round = 0; round < 3; ++round) {
       while (plan_.OneIn(3)) EditCatalogue();
       Work();
     }
     if (job_.generation() % 3 == job_.epoch() % 3) Place();
     if (job_.attribute("spare big") != "yes") PrefetchParts();
-    if (!parent.ends_with('-' + std::to_string(job_.generation()))) ReadEverything();
+    if (is_recovery) ReadEverything();
     if (fs::exists(settings_.folder / "read-back")) WriteAndReadBack();
     if (plan_.OneIn(50)) {
       caller_.Make({kReadBatch, job_.open("big"), {{0, 2 * job_.cache_bytes()}}});  // Too much.
@@ -335,6 +342,52 @@ class Attempt {
     }
   }
 
+  // Extents that are new or wholly rewritten, which alone can move away from a slow replica. Their
+  // writer comes back to some while they are on their way, and another worker fills gaps in others.
+  // Two arrays take turns, so that each outlasts a commit.
+  void Stream() {
+    const std::string name = job_.epoch() % 2 ? "odd stream" : "even stream";
+    const uint64_t extent = job_.open("big").records_per_extent(), ranks = job_.size();
+    const uint64_t block = job_.block_bytes(), turns = 2 * job_.cache_bytes() / extent;
+    Dice common(SideSeed(8)), own(SideSeed(9) + job_.rank());
+    if (job_.exists(name) &&
+        (common.OneIn(2) || job_.open(name).size() != turns * ranks * extent)) {
+      job_.open(name).drop();
+      log_.Append(Event("edit").Add("array", name));
+    }
+    if (!job_.exists(name)) Create({name, turns * ranks * extent, 1, ""});
+    const ea::RawArray array = job_.open(name);
+    std::vector<ea::Range> written, gaps;
+    for (uint64_t turn = 0; turn < turns; ++turn) {
+      const uint64_t shift = common.Below(ranks);
+      for (uint64_t place = 0; place < ranks; ++place) {
+        const uint64_t begin = (turn * ranks + place) * extent, end = begin + extent;
+        const uint64_t gap = common.OneIn(3) ? block * common.Size(4) - common.OneIn(4) * 100 : 0;
+        const bool fills = std::cmp_equal(common.Below(ranks), job_.rank());
+        if (gap && fills) gaps.push_back({end - gap, end});
+        if (std::cmp_not_equal((place + shift) % ranks, job_.rank())) continue;
+        written.push_back({begin, end - gap});
+        Make(kPut, array, {written.back()}, own);
+      }
+      for (uint64_t n = own.Below(4); n > 0; --n) {
+        Revisit(array, written[written.size() - own.Size(written.size())], own);
+      }
+    }
+    if (own.OneIn(2)) usleep(own.Size(1'500'000));
+    for (const ea::Range gap : gaps) Make(kPut, array, {gap}, own);
+    for (uint64_t n = own.Below(16); n > 0; --n) {
+      Revisit(array, written[own.Below(written.size())], own);
+    }
+  }
+
+  void Revisit(const ea::RawArray& array, ea::Range written, Dice& dice) {
+    constexpr Call kAgain[] = {kGet, kGet, kOverwrite, kOverwrite, kWrite, kDiscard};
+    ea::Range range = array.block_of(written.begin + dice.Below(written.size()));
+    range.end = std::min(range.end, written.end);
+    if (dice.OneIn(5)) range.begin += dice.Below(range.size());
+    Make(kAgain[dice.Below(std::size(kAgain))], array, {range}, dice);
+  }
+
   // A hint that makes no sense may be refused or ignored, but the epoch must go on.
   void Hint(const ea::RawArray& array, ea::Home home, Dice& dice) {
     const ea::Home kSenseless[] = {{home.range, -1},
@@ -487,6 +540,7 @@ class Attempt {
     }
     if (job_.rank() == 0) {
       job_.set_attribute("spare big", fs::exists(settings_.folder / "spare-big") ? "yes" : "no");
+      job_.set_attribute("stream", fs::exists(settings_.folder / "stream") ? "yes" : "no");
     }
     usleep(plan_.Below(40'000));
     Event end("end");
@@ -539,7 +593,9 @@ void Step(ea::Job& job, bool phases, int step, const Settings& settings, const L
   const auto failed = [&](const ea::Error& error) {
     outcomes.Append(Event("failed").Add("attempt", attempt).Add(error));
   };
+  auto before = job.counters();
   const auto body = [&](ea::Phase* phase) {
+    before = job.counters();
     attempt = AttemptName(job);
     Attempt(job, phase, settings).Run();
   };
@@ -568,6 +624,9 @@ void Step(ea::Job& job, bool phases, int step, const Settings& settings, const L
   event.Add("attempt", job.attribute("last").value_or("")).Add("ran", attempt);
   event.Add("machine", Machine()).Add("catalogue", job.arrays());
   for (const char* name : {"sum", "min", "max"}) event.Add(name, results.integer(name));
+  const auto after = job.counters();
+  event.Add("moves", after.at("replicas_abandoned") - before.at("replicas_abandoned"));
+  event.Add("resends", after.at("calls_resent") - before.at("calls_resent"));
   if (phases) event.Add("step", settings.run + '/' + std::to_string(step));
   outcomes.Append(event.Add("tokens", results.gathered<int64_t>("tokens")));
 }

@@ -95,6 +95,12 @@ LATER_GROUPS = {
               ["overlap_saves", *["pause_an_item_while_another_worker_runs_it"] * 2]),
     "pages": (["small", "five"], ["misplace_a_members_pages"] * 8),
 }
+SLOWNESS = {
+    "slow": ["dead_connections", "crawling_connections", "slow_link", "slow_disk",
+             "slow_processor", "kills_and_cuts_amid_slowness"],
+    "detours": ["wipe_after_moves", "wipe_after_resends", "wipe_after_moves",
+                "blackout_and_wipe_after_moves"] * 2,
+}
 
 
 def random_jobs(first_seed):
@@ -120,6 +126,8 @@ def aimed_jobs(seed):
     jobs += [Job(f"aimed-first-{shape}", 0, shape, ["pause_two_members_after_a_restart"] * 2,
                  "two_members_pause") for shape in ("five", "eight")]
     jobs += [Job("aimed-answer-small", 0, "small", ["kill_rank_0s_workers_once_they_have_left"])]
+    jobs += [Job(f"aimed-{group}-{shape}", 0, shape, faults) for group, faults in SLOWNESS.items()
+             for shape in ("three", "four", "five", "eight")]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

@@ -259,6 +259,8 @@ class Judge:
             self.hold("one outcome", "results of syncs" if sync["ran"] else "results replayed",
                       due.items() <= sync.items()
                       and sorted(sync["catalogue"]) == self.model.catalogue(), (due, sync))
+            for detour in ("moves", "resends"):
+                self.counts["paths taken", f"{detour} in commits"] += sync.get(detour, 0)
             if "step" in sync and begins:
                 self.hold("one outcome", "phases that belonged to the worker's own run",
                           sync["step"].startswith(begins[0]["run"] + "/"), sync)
@@ -277,6 +279,8 @@ class Judge:
             if event["kind"] == "fault":
                 doing = event["name"]
                 self.counts["faults", doing] += 1
+            elif event["kind"] == "spell":
+                self.counts["slowness", event["name"]] += 1
             elif event["kind"] == "wait":
                 self.hold("the job finishes", "waits for progress", event["met"], (doing, event))
             elif event["kind"] == "datagrams":

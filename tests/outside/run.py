@@ -18,6 +18,7 @@ import aimed_disks  # noqa: F401, adds to AIMED
 import aimed_launchers  # noqa: F401, adds to AIMED
 import aimed_passes  # noqa: F401, adds to AIMED
 import datagrams  # noqa: F401, adds to AIMED
+import slowness  # noqa: F401, adds to AIMED
 import stranger  # noqa: F401, adds to FAULTS
 from aimed_ledger import export_alone
 from cluster import Cluster, Stuck, sh

@@ -56,6 +56,8 @@ which only a host with an unexplained entry reads, for up to 4 s. At first it th
 A host may lack the log of one that is away, so the verdicts are still pooled: one host that finds the folder the same is enough for all that share it. No verdict at all is a refusal.
 
 The filter has a price. Setuid programs gain no privilege under it. A paused launcher holds up those calls, and a signal can end one with `EINTR`, as on NFS. A daemon that outlives the launcher can open nothing for writing.
+On a busy machine an open to write took 0.1 ms more, and a new file in a watched folder 2 ms. At 100 signals a second, 46 of 5,000 pairs of `mkdir` and `rmdir` got `EINTR`.
+At first one thread answered all calls, and waited for the log without a limit, so a folder of checkpoints that hung stopped the job. And a rename that had to fail made its target the run's own.
 Linux before 5.7 has no such filter, and there any change refuses the resume.
 
 A first plan ignored a host's note if the run had committed since. A `drop` or a search commits too, and would have silenced all notes.

@@ -33,6 +33,8 @@ constexpr size_t kMaxOwnEntries = 1 << 20;
 /// They go through the ledger, which must stay small.
 constexpr size_t kMaxToldEntries = 4096;
 constexpr size_t kBytesPerEntry = 17;
+/// The folder of checkpoints may hang. An entry that a crash then loses only refuses a resume.
+constexpr std::chrono::seconds kLongestWaitForLog(3);
 /// What Python, Slurm and examples/job.sbatch write before the launcher starts, or after its end.
 constexpr const char* kNamesOfTools[] = {"__pycache__", "slurm-*.out",
                                          "epocharray-+([-0-9])?(.unsaved|.stores)"};
@@ -334,9 +336,14 @@ void FolderWatch::note_write(WriteNotifier::Inode inode, const std::string& name
   });
   if (run_ == 0 || keys.empty()) return;
   log(keys);
+  if (overdue_save_.valid() &&
+      overdue_save_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return;
   const std::shared_future<void> logged = last_save_;
   lock.unlock();
-  logged.wait();
+  if (logged.wait_for(kLongestWaitForLog) == std::future_status::ready) return;
+  lock.lock();
+  overdue_save_ = logged;
 }
 
 void FolderWatch::log(const std::set<uint64_t>& keys) {

@@ -88,14 +88,14 @@ class FolderWatch {
   std::multimap<WriteNotifier::Inode, std::pair<const Folder*, std::filesystem::path>> by_inode_;
   std::deque<std::future<void>> syncs_;  // Only `saver_` uses them.
 
-  mutable std::mutex mutex_;  // For the next seven.
+  mutable std::mutex mutex_;  // For the next eight.
   std::vector<FolderCheck> checks_;
   std::set<std::string> ignored_;
   uint64_t run_ = 0;
   std::set<uint64_t> written_;  // The keys that this launcher has found to be own.
   std::set<uint64_t> own_;      // From the logs and from other hosts. Each is a key XOR its run.
   std::string logged_here_;
-  std::shared_future<void> last_save_;
+  std::shared_future<void> last_save_, overdue_save_;
 
   std::optional<boost::asio::thread_pool> saver_;
   std::optional<WriteNotifier> notifier_;

@@ -14,7 +14,9 @@
 #include <unistd.h>
 #include <boost/asio/post.hpp>
 
+#include <algorithm>
 #include <climits>
+#include <cstdio>
 #include <future>
 
 #include "base/threads.h"
@@ -26,6 +28,7 @@ namespace fs = std::filesystem;
 
 enum class Effect { opens, rewrites, makes, removes, renames };
 constexpr int kNone = -1;
+constexpr size_t kMaxListeners = 256;
 /// What a system call does, and which of its arguments say to what.
 struct Call {
   int number;
@@ -103,6 +106,37 @@ fs::path path_of(const Call& call, const seccomp_notif& request) {
   return fmt::format("/proc/{}/{}/{}", request.pid, path[0] == '/' ? "root" : start, path);
 }
 
+fs::file_status entry_at(const fs::path& path) {
+  std::error_code ignored;
+  return fs::symlink_status(path, ignored);
+}
+
+bool can_remove(const fs::path& path, const seccomp_notif& request) {
+  bool removes_folder =
+      request.data.nr == SYS_unlinkat && (request.data.args[2] & AT_REMOVEDIR) != 0;
+#ifdef SYS_rmdir
+  removes_folder |= request.data.nr == SYS_rmdir;
+#endif
+  std::error_code ignored;
+  const fs::file_status entry = entry_at(path);
+  if (removes_folder) return is_directory(entry) && fs::is_empty(path, ignored);
+  return fs::exists(entry) && !is_directory(entry);
+}
+
+bool can_rename(const seccomp_notif& request) {
+  // Its source and its target are neighbours in kCalls.
+  const Call* const ends = std::ranges::find(kCalls, request.data.nr, &Call::number);
+  const fs::path source = path_of(ends[0], request), target = path_of(ends[1], request);
+  const uint64_t flags = request.data.nr == SYS_renameat2 ? request.data.args[4] : 0;
+  const fs::file_status old = entry_at(target);
+  if (!fs::exists(entry_at(source))) return false;
+  if ((flags & RENAME_EXCHANGE) != 0) return fs::exists(old);
+  std::error_code ignored;
+  if (!fs::exists(old)) return is_directory(target.parent_path(), ignored);
+  return (flags & RENAME_NOREPLACE) == 0 && is_directory(old) == is_directory(entry_at(source)) &&
+         (!is_directory(old) || fs::is_empty(target, ignored));
+}
+
 /// The call has not run yet. So leave out those that must fail, such as `mkdir` of an input.
 void tell_of(const Call& call, const seccomp_notif& request, const WriteNotifier::OnWrite& tell) {
   const fs::path path = path_of(call, request);
@@ -122,13 +156,11 @@ void tell_of(const Call& call, const seccomp_notif& request, const WriteNotifier
     case Effect::makes:
       changes_folder = !exists;
       break;
-    case Effect::removes: {
-      std::error_code ignored;
-      const fs::file_status entry = fs::symlink_status(path, ignored);
-      changes_folder = fs::exists(entry) && (!is_directory(entry) || fs::is_empty(path, ignored));
+    case Effect::removes:
+      changes_folder = can_remove(path, request);
       break;
-    }
     case Effect::renames:
+      changes_folder = can_rename(request);
       break;
   }
   if (changes_folder && stat(path.parent_path().c_str(), &folder) == 0)
@@ -150,24 +182,43 @@ WriteNotifier::WriteNotifier(OnWrite on_write)
       calls_(run_on<Descriptor>(spawner_, install_filter)),
       bell_(eventfd(0, EFD_CLOEXEC)) {
   if (!bell_) throw_errno("make", "an eventfd");
-  listener_ = start_thread([this] { listen(); });
+  const std::lock_guard lock(receiving_);
+  add_listener();
 }
 
-WriteNotifier::~WriteNotifier() { eventfd_write(bell_.get(), 1); }
+WriteNotifier::~WriteNotifier() {
+  eventfd_write(bell_.get(), 1);
+  const std::lock_guard lock(receiving_);  // Nobody adds a listener after this.
+}
 
 pid_t WriteNotifier::watch(const std::function<pid_t()>& spawn) { return run_on(spawner_, spawn); }
 
-void WriteNotifier::listen() const {
+void WriteNotifier::add_listener() {
+  listeners_.push_back(start_thread([this] { listen(); }));
+  ++idle_listeners_;
+}
+
+bool WriteNotifier::receive(seccomp_notif& request) {
+  const std::lock_guard lock(receiving_);
   for (;;) {
     std::array<pollfd, 2> waits{{{bell_.get(), POLLIN}, {calls_.get(), POLLIN}}};
     poll(waits.data(), waits.size(), -1);
-    if (waits[0].revents != 0) return;
-    seccomp_notif request{};
-    if (waits[1].revents == 0 || ioctl(calls_.get(), SECCOMP_IOCTL_NOTIF_RECV, &request) != 0)
-      continue;  // The caller has been killed.
+    if (waits[0].revents != 0) return false;
+    request = {};
+    // That fails if the caller has been killed.
+    if (waits[1].revents != 0 && ioctl(calls_.get(), SECCOMP_IOCTL_NOTIF_RECV, &request) == 0)
+      break;
+  }
+  if (--idle_listeners_ == 0 && listeners_.size() < kMaxListeners) add_listener();
+  return true;
+}
+
+void WriteNotifier::listen() {
+  for (seccomp_notif request{}; receive(request);) {
     for (const Call& call : kCalls) {
       if (call.number == request.data.nr) tell_of(call, request, on_write_);
     }
+    ++idle_listeners_;
     seccomp_notif_resp answer{.id = request.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
     ioctl(calls_.get(), SECCOMP_IOCTL_NOTIF_SEND, &answer);
   }

@@ -2,12 +2,16 @@
 // or remove. It is a seccomp filter with a listener, which needs Linux 5.7 and no privilege.
 #pragma once
 
+#include <linux/seccomp.h>
 #include <sys/types.h>
 #include <boost/asio/thread_pool.hpp>
 
+#include <atomic>
 #include <functional>
+#include <mutex>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "base/files.h"
 
@@ -20,6 +24,7 @@ class WriteNotifier {
   /// It means the same in every mount namespace.
   using Inode = std::pair<dev_t, ino_t>;
   /// Gets a folder and a name in it, or an existing file and no name. The call waits meanwhile.
+  /// It runs on several threads at once.
   using OnWrite = std::function<void(Inode, const std::string& name)>;
 
   /// Throws std::system_error if the kernel has no such filters.
@@ -32,12 +37,17 @@ class WriteNotifier {
   pid_t watch(const std::function<pid_t()>& spawn);
 
  private:
-  void listen() const;
+  void add_listener();
+  /// False once the bell has rung.
+  bool receive(seccomp_notif& request);
+  void listen();
 
   OnWrite on_write_;
   boost::asio::thread_pool spawner_{1};  // The launcher's only thread with the filter.
   Descriptor calls_, bell_;
-  std::jthread listener_;
+  std::mutex receiving_;  // Also for `listeners_`.
+  std::atomic<int> idle_listeners_ = 0;
+  std::vector<std::jthread> listeners_;  // Several, since a call may name a mount that hangs.
 };
 
 }  // namespace epocharray

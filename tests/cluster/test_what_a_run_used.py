@@ -303,6 +303,31 @@ def test_a_strangers_change_under_a_running_job_is_not_the_runs(run, write, fold
     finish(folder, run("--resume", *advice, *PROGRAM, "data", workers=3))
 
 
+@pytest.mark.parametrize("call, entry", [
+    ("os.rename('data/none', 'data/part')", "part"), ("os.rmdir('data/part')", "part"),
+    ("os.system('touch spare; mv -n spare data/part')", "part"),
+    ("os.rename(tempfile.mkdtemp(dir='.'), 'data/deep')", "deep/part")])
+def test_a_call_that_fails_makes_no_input_the_runs(run, write, folder, data, call, entry):
+    write(f"import contextlib, tempfile\nwith contextlib.suppress(OSError): {call}")
+    crash(run(*PROGRAM, "data"))
+    (data / entry).write_text("2")
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM, "data"))[1] == "data"
+
+
+def test_a_folder_of_checkpoints_that_hangs_holds_up_no_output(run, write, folder, data):
+    write(WRITES)
+    job = run("--checkpoint", "saved", *PROGRAM, "data")
+    job.wait_for_output("holding", times=3)
+    (log,) = folder.glob("saved/folders-of-runs/*/own-*")
+    os.mkfifo(folder / "pipe")
+    os.replace(folder / "pipe", log)
+    job.wait_for_output("holding", times=job.stdout.count("holding") + 5)
+    with open(log, "r+b", buffering=0):  # The launcher's call goes on.
+        log.unlink()
+        finish(folder, job)
+
+
 CHILDREN_WRITE = """
 cd data && mkdir -p deep/made/below && echo 1 > deep/made/below/rows && echo more >> ../link &&
 echo 1 > ../draft && mv ../draft moved && ln -s part symbolic && ln moved deep/hard &&

@@ -73,7 +73,7 @@ def slow_link(host, dice):
 
 
 def slow_disk(host, dice):
-    """It stalls a few times, or so often that its host loses weight, and its own writes leave it."""
+    """It stalls a few times, or so often that its host loses weight and writes elsewhere."""
     times, longest = dice.choice([(dice.randint(1, 3), 0.8), (16, 0.25)])
     for _ in range(times):
         stall = dice.uniform(0.55, 1) * longest * TIMEOUT

@@ -59,8 +59,11 @@ class MemorySteps::Solution {
         calls_(calls_for(leaves_)),
         forces_(points.size()) {
     steps.count_(points.size());
+    const ForEach on_threads = [&](std::uint64_t items, const auto& body) {
+      threads_.for_each(items, [&](std::uint64_t item, int) { body(item); });
+    };
     const auto mesh = tree_.space().periodic()
-                          ? mesh_in_memory(tree_, settings_, fastest_instruction_set())
+                          ? mesh_in_memory(tree_, settings_, fastest_instruction_set(), on_threads)
                           : nullptr;
     std::vector<std::optional<Solver>> solvers(threads_.count());
     for_each_call([&](std::uint64_t, Range places, int thread) {

@@ -39,14 +39,15 @@ std::int64_t wrapped(std::int64_t index, std::int64_t period) {
 
 }  // namespace
 
-std::shared_ptr<const Mesh> MemoryMeshes::get(TreeReader& tree, const MeshShape& shape) {
+std::shared_ptr<const Mesh> MemoryMeshes::get(TreeReader& tree, const MeshShape& shape,
+                                              const ForEach& for_each) {
   if (last_ && last_->stages.shape() == shape) return last_;
   last_.reset();
   const MeshStages stages(shape, instructions_);
   const auto run = [&](int first, int end, MemoryStore& store) {
     for (int stage = first; stage < end; ++stage) {
-      for (std::uint64_t item = 0; item < stages.items(stage); ++item)
-        stages.run(stage, item, tree, store);
+      for_each(stages.items(stage),
+               [&](std::uint64_t item) { stages.run(stage, item, tree, store); });
     }
   };
   if (waves_.empty() || bricks_of_waves_ != shape.bricks) {
@@ -64,10 +65,17 @@ std::shared_ptr<const Mesh> MemoryMeshes::get(TreeReader& tree, const MeshShape&
 }
 
 std::shared_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
-                                           InstructionSet instructions) {
+                                           InstructionSet instructions, const ForEach& for_each) {
   MemoryMeshes meshes(instructions);
   const auto try_out = [&](const MeshShape& shape) {
-    return probe_mesh(tree, *meshes.get(tree, shape), settings, {0, tuning::kMeshSample});
+    constexpr std::uint64_t kProbesPerItem = 16;
+    const std::shared_ptr<const Mesh> mesh = meshes.get(tree, shape, for_each);
+    std::vector<MeshProbe> probes(tuning::kMeshSample);
+    for_each(tuning::kMeshSample / kProbesPerItem, [&](std::uint64_t item) {
+      const Range which{item * kProbesPerItem, (item + 1) * kProbesPerItem};
+      std::ranges::copy(probe_mesh(tree, *mesh, settings, which), &probes[which.begin]);
+    });
+    return probes;
   };
   Node root;
   read_root(tree, root);

@@ -1,6 +1,7 @@
 // The smooth part of the potential of a tree's points.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "trees/gravity/mesh/stages.h"
@@ -12,13 +13,21 @@ struct Mesh {
   const std::unique_ptr<MeshStore> store;  ///< After all stages.
 };
 
+/// Runs `body` for each item, perhaps on several threads.
+using ForEach =
+    std::function<void(std::uint64_t items, const std::function<void(std::uint64_t item)>& body)>;
+inline void in_turn(std::uint64_t items, const std::function<void(std::uint64_t item)>& body) {
+  for (std::uint64_t item = 0; item < items; ++item) body(item);
+}
+
 /// Makes one mesh of a tree after another, in memory. Not thread-safe.
 class MemoryMeshes {
  public:
   explicit MemoryMeshes(InstructionSet instructions) : instructions_(instructions) {}
 
   /// Runs all stages, unless the last mesh had that shape.
-  std::shared_ptr<const Mesh> get(TreeReader& tree, const MeshShape& shape);
+  std::shared_ptr<const Mesh> get(TreeReader& tree, const MeshShape& shape,
+                                  const ForEach& for_each = in_turn);
   /// Frees what is kept for making further meshes.
   void forget_waves() { waves_ = std::vector<float>(); }
 
@@ -32,7 +41,8 @@ class MemoryMeshes {
 
 /// Runs all stages of the mesh that choose_mesh takes. Returns null if it takes none.
 std::shared_ptr<const Mesh> mesh_in_memory(TreeReader& tree, const Settings& settings,
-                                           InstructionSet instructions);
+                                           InstructionSet instructions,
+                                           const ForEach& for_each = in_turn);
 
 /// Reads a mesh, and keeps the last few bricks. Not thread-safe.
 class MeshReader {

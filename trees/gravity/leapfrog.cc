@@ -13,7 +13,7 @@ namespace epocharray::trees::gravity {
 namespace {
 
 /// The integral of dt / a^power.
-double integral(const Expansion& expansion, int power, double scale_factor, double length) {
+double integral(const Expansion& expansion, double power, double scale_factor, double length) {
   const auto integrand = [&](double share) {
     const double a = scale_factor * std::exp(share * length);
     return 1 / (std::pow(a, power) * expansion.hubble_rate(a));
@@ -25,6 +25,10 @@ double integral(const Expansion& expansion, int power, double scale_factor, doub
 /// small, this keeps the error of linear growth near a part in 10,000 for each factor e of
 /// expansion.
 constexpr double kLongestComovingStep = 0.03;
+/// The same with `Physics::follows_growth`.
+constexpr double kLongestGrowingStep = 0.05;
+/// Linder's index: the growing mode goes as the scale factor to the power Omega_m^this.
+constexpr double kGrowthIndex = 0.55;
 /// A chosen step rests on the forces of one step ago, so steps may only lengthen gradually.
 constexpr double kMostGrowthOfSteps = 1.25;
 constexpr double kMostGrowthOfSubsteps = 2;
@@ -102,10 +106,28 @@ Leapfrog::Step Leapfrog::step_of(double wanted_length, const Goal& goal) const {
   }
   const std::optional<Expansion>& expansion = physics_->expansion;
   if (!expansion) return {length, end_time, length / 2, length, length / 2};
+  if (physics_->follows_growth) return growing_step(length, end_time);
   const double scale = physics_->momentum_scale, middle = time_after(length / 2);
   return {length, end_time, expansion->kick(state_.time, length / 2) / scale,
           expansion->drift(state_.time, length) * scale,
           expansion->kick(middle, length / 2) / scale};
+}
+
+/// In the growing mode D the forces go as D, and the momenta as a^2 dD/dt. Over one step both are
+/// nearly powers of a. So each integral is weighted by its power, from where that value is known.
+Leapfrog::Step Leapfrog::growing_step(double length, double end_time) const {
+  const Expansion& expansion = *physics_->expansion;
+  const double scale = physics_->momentum_scale, start = state_.time;
+  const double middle = time_after(length / 2);
+  const double ratio = expansion.contents.hubble_ratio(middle);
+  const double omega = expansion.contents.omega_matter / (std::pow(middle, 3) * ratio * ratio);
+  const double rate = std::pow(omega, kGrowthIndex), of_momentum = 1.5 * omega / rate;
+  const auto weighted = [&](int power, double growth, double known_at, double from, double part) {
+    return integral(expansion, power - growth, from, part) / std::pow(known_at, growth);
+  };
+  return {length, end_time, weighted(1, rate, start, start, length / 2) / scale,
+          weighted(2, of_momentum, middle, start, length) * scale,
+          weighted(1, rate, end_time, middle, length / 2) / scale};
 }
 
 /// The physical softening is a times the comoving softening, and the physical acceleration is 1 /
@@ -113,8 +135,8 @@ Leapfrog::Step Leapfrog::step_of(double wanted_length, const Goal& goal) const {
 double Leapfrog::length_for(double steepest) const {
   const double dt = std::sqrt(2 * physics_->step_accuracy / steepest), a = state_.time;
   if (!physics_->expansion) return dt;
-  const double longest =
-      kLongestComovingStep * std::sqrt(physics_->step_accuracy / Physics().step_accuracy);
+  const double longest = (physics_->follows_growth ? kLongestGrowingStep : kLongestComovingStep) *
+                         std::sqrt(physics_->step_accuracy / Physics().step_accuracy);
   return std::min(longest, dt * std::pow(a, 1.5) * physics_->expansion->hubble_rate(a));
 }
 

@@ -46,6 +46,11 @@ struct Physics {
   /// needs the shortest step. This is GADGET's criterion, with its ErrTolIntAccuracy. pace.h has
   /// further limits.
   double step_accuracy = 0.025;
+  /// With an expansion: the kicks and drifts allow for how forces and velocities change in the
+  /// growing mode. That mode is then exact, and chosen steps may be longer while the box
+  /// is nearly uniform. It is off since the steps are then not the textbook's, with which other
+  /// codes are compared. `nbody` turns it on with individual steps (journal/growing-mode-steps.md).
+  bool follows_growth = false;
 
   /// Whether the velocities are float64, with remainders in the place of each point's `user` and
   /// `neighbourhood.checksum` (remainders.h). Without them, small kicks still add up, but a
@@ -189,6 +194,7 @@ class Leapfrog {
   double sign() const { return physics_->runs_backward ? -1 : 1; }
   double usual_length() const { return physics_->dt != 0 ? physics_->dt : state_.chosen_length; }
   double time_after(double length) const;
+  Step growing_step(double length, double end_time) const;
   Totals totals_of(const Sums& sums) const;
   double energy_change(const Totals& now);
 

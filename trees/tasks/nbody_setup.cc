@@ -183,7 +183,8 @@ constexpr double kRoundingOfEnd = 1e-12;
 
 /// How a run's saved phases name its steps.
 constexpr std::string_view kSavedGlobal = "nbody with --global-step";
-constexpr std::string_view kSavedIndividual = "nbody without --global-step";
+constexpr std::string_view kSavedIndividual = "nbody with individual steps that follow the growth";
+constexpr std::string_view kSavedOlderIndividual = "nbody without --global-step";
 
 [[noreturn]] void refuse_other_steps(const char* steps, const char* option) {
   throw UsageError(
@@ -370,7 +371,9 @@ void NbodySetup::agree_on_stepping(Job& job, const NbodyTask& task) {
     const std::string_view wanted = task.global_step ? kSavedGlobal : kSavedIndividual;
     if (job.rank() == 0) phase.gather_bytes("task", 0, std::as_bytes(std::span(wanted)));
   });
-  const bool is_global = saved.gathered_bytes("task") != kSavedIndividual;
+  physics.follows_growth = saved.gathered_bytes("task") == kSavedIndividual;
+  const bool is_global =
+      !physics.follows_growth && saved.gathered_bytes("task") != kSavedOlderIndividual;
   if (is_global && task.individual_steps) refuse_other_steps("global", "--individual-steps");
   if (!is_global && task.global_step) refuse_other_steps("individual", "--global-step");
   if (!is_global) stepping = gravity::Stepping::individual;

@@ -37,11 +37,14 @@ class Generator {
 
  private:
   class Random;
+  class ClusteredBatch;
   struct Sphere {
     Position centre{};
     double radius = 0;  // Plummer's scale radius.
     double mass = 0;
 
+    /// `root` is as from Random::enclosed_root.
+    Position place(double root, Position direction) const;
     Position draw(Random& random, bool in_unit_cube) const;
     double density_at(const Position& position) const;
   };
@@ -49,7 +52,6 @@ class Generator {
   void make_halos();
   std::size_t pick_halo(Random& random) const;
   void draw_plummer(Random& random, Point& point) const;
-  void draw_clustered(Random& random, Point& point) const;
 
   Distribution distribution_;
   std::uint64_t count_;
@@ -57,6 +59,7 @@ class Generator {
   std::vector<Sphere> spheres_;  // Each halo, followed by its subhalos.
   // For each halo, the cumulative share of the mass of all halos.
   std::vector<double> halo_limits_;
+  std::vector<std::uint16_t> first_halos_;  // Of each of many equal parts of that mass.
 };
 
 }  // namespace epocharray::trees

@@ -10,7 +10,7 @@ ea_numeric_library(passes
 
 ea_numeric_library(shuffle
   SOURCES shuffle/components.cc shuffle/directory.cc shuffle/partitions.cc shuffle/readers.cc
-          shuffle/runs.cc shuffle/shuffle.cc
+          shuffle/run_rewriter.cc shuffle/runs.cc shuffle/shuffle.cc
   DEPENDS ea_passes)
 
 ea_numeric_library(tables

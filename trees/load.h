@@ -41,6 +41,12 @@ struct PointOrigin {
   /// loss of a machine does not change the tree; but not if it has grown, or its caches have
   /// shrunk.
   std::optional<ClusterSize> first_cluster;
+  /// A promise that the source uses no array, and gives the same bits on every worker. It and
+  /// `check_unchanged` must stay valid until the points and their first tree are dropped.
+  ///
+  /// The points may then get one copy, and are read again if that is lost. So they are not saved
+  /// until something with two copies replaces them (docs/derived.md).
+  bool can_be_read_again = false;
 };
 
 /// Reads a sample of the source, cuts space into buckets by it, and then stores every point once,

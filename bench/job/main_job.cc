@@ -93,8 +93,8 @@ class MainJob {
   void run() {
     std::optional<trees::LoadedPoints> loaded;
     stages_.time("load", [&] {
-      loaded =
-          trees::load_points(job_, "job", points_, std::bind_front(&JobPoints::fill, &source_));
+      loaded = trees::load_points(job_, "job", points_, std::bind_front(&JobPoints::fill, &source_),
+                                  {.can_be_read_again = true});
     });
     stages_.time("sort", [&] {
       tree_ = build_tree(job_, std::move(*loaded), trees::gravity::tree_shape(), drift_of(1),

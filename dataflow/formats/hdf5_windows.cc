@@ -20,6 +20,14 @@ std::uint64_t limit_for(const Job* job) {
   return bytes < kLeastCacheToReserveFrom ? 0 : bytes / kCacheOverLimit;
 }
 
+/// After a loss the input may be read again in the middle of a pass, which keeps its share of the
+/// cache. To go beyond the cache is then better than to fail.
+Scratch reserve(Job& job, std::uint64_t bytes) try {
+  return job.scratch(bytes);
+} catch (const CacheExhausted&) {
+  return nullptr;
+}
+
 }  // namespace
 
 const Windows::Pool::Window* Windows::Pool::find(const std::string& dataset, std::uint64_t row) {
@@ -73,7 +81,7 @@ Windows::Grant Windows::grant(const Need& need, const std::string& origin) {
   kept_ = in_use_.lock();
   if (!kept_) in_use_ = kept_ = std::make_shared<Pool>();
   if (job_ != nullptr && kept_->reserved_bytes_ < wanted) {
-    kept_->reservations_.push_back(job_->scratch(wanted - kept_->reserved_bytes_));
+    kept_->reservations_.push_back(reserve(*job_, wanted - kept_->reserved_bytes_));
     kept_->reserved_bytes_ = wanted;
   }
   return {kept_, room, std::min(1.0, static_cast<double>(room) / static_cast<double>(ample))};

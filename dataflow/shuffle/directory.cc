@@ -57,6 +57,13 @@ void Directory::put(Phase& phase, std::uint64_t run, std::span<const Piece> row)
   phase.reduce(rows_.name() + kBounds, Reduce::max, bounds);
 }
 
+std::vector<Directory::Piece> Directory::row(std::uint64_t run) const {
+  std::vector<Piece> row(shape_.row_pieces);
+  rows_.get(run * shape_.row_pieces, row);
+  row.erase(std::ranges::find(row, 0U, &Piece::records), row.end());
+  return row;
+}
+
 void Directory::take_in(const PassResults& results) {
   total_records_ += results.integer(rows_.name() + kRecords, Reduce::sum);
   total_pieces_ += results.integer(rows_.name() + kPieces, Reduce::sum);

@@ -37,6 +37,8 @@ class Directory {
 
   /// Stores the run's row, and reports it through the phase's reductions.
   void put(Phase& phase, std::uint64_t run, std::span<const Piece> row) const;
+  /// A row that has been saved.
+  std::vector<Piece> row(std::uint64_t run) const;
   /// Adds the reports of a pass that put rows. The functions below need them.
   void take_in(const PassResults& results);
 

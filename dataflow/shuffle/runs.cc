@@ -46,7 +46,8 @@ std::uint64_t most_gaps(const Runs::Shape& shape) {
 
 std::uint64_t run_stride_for(const Job& job, const Runs::Shape& shape, std::uint64_t record_bytes) {
   const std::uint64_t block = std::max<std::uint64_t>(1, job.block_bytes() / record_bytes);
-  const std::uint64_t unit = shape.readers > 0 ? kExtentBlocks * block : block;
+  const std::uint64_t unit =
+      shape.readers > 0 || shape.has_own_extents ? kExtentBlocks * block : block;
   return (ceil_div(shape.run_records, unit) + most_gaps(shape)) * unit;
 }
 
@@ -150,6 +151,12 @@ Runs::Runs(Job& job, const std::string& name, const ArrayInfo& like, const Shape
       directory_(job, directory_name(name), directory_shape(shape, run_stride_)),
       readers_(std::move(readers)),
       cache_blocks_(job.pinnable_bytes() / job.block_bytes() / job.threads()) {}
+
+Runs Runs::with_records(RawArray records) const {
+  Runs other = *this;
+  other.records_ = std::move(records);
+  return other;
+}
 
 std::function<int(std::uint64_t)> Runs::homes() const {
   if (!readers_) return nullptr;
@@ -402,7 +409,8 @@ void Runs::read_part(std::uint64_t bucket, Range part, std::span<std::byte> into
 void Runs::discard_read(Phase& phase, int index, const PhaseOf& phase_of) const {
   const Items runs{shape_.runs,
                    [&](std::uint64_t run) { return records_.home_of(run * run_stride_); }};
-  const std::uint64_t block = records_.records_per_block();
+  const std::uint64_t block =
+      records_.is_derived() ? records_.records_per_extent() : records_.records_per_block();
   phase.for_each(runs, [&](std::uint64_t run) {
     const std::uint64_t start = run * run_stride_;
     std::vector<int> last_reader(run_stride_ / block, -1);

@@ -92,6 +92,8 @@ class Runs {
     std::uint64_t readers = 0;
     /// Whether most pieces are read on the machine that wrote them, as migrants are.
     bool is_local = false;
+    /// Whether no extent may have records of two runs.
+    bool has_own_extents = false;
   };
 
   /// Collective. Makes the arrays, for records like those of `like`.
@@ -100,6 +102,12 @@ class Runs {
   const RawArray& records() const { return records_; }
   /// All that a reader of the runs uses.
   std::vector<RawArray> arrays() const;
+  const Shape& shape() const { return shape_; }
+  const Directory& directory() const { return directory_; }
+  /// The room that a run has among the records.
+  Range place_of(std::uint64_t run) const { return {run * run_stride_, (run + 1) * run_stride_}; }
+  /// The same runs, whose pieces lie at the same places in another array.
+  Runs with_records(RawArray records) const;
 
   /// The `home` of a Pass whose items read the groups of the shape's `waves`. Null if the runs are
   /// not delivered.
@@ -139,7 +147,7 @@ class Runs {
   /// The index of the last phase in which the reading pass needs that bucket.
   using PhaseOf = std::function<int(std::uint64_t bucket)>;
   /// Collective. Call it as the `release` of the reading pass. Discards the blocks that phase
-  /// `index` was the last to need.
+  /// `index` was the last to need; or whole extents, if the records are derived.
   void discard_read(Phase& phase, int index, const PhaseOf& phase_of) const;
   /// Collective.
   void drop() const;

@@ -239,10 +239,24 @@ struct Recipe {
 class Job;
 
 namespace detail {
+/// What a Recipe has in addition if it reads an input outside the store. Such a recipe must itself
+/// notice whether that input has changed.
+struct InputRecipe {
+  /// Optional. Runs on every worker in an epoch before the remake of those parts, and may write
+  /// what they need into the last source.
+  std::function<void(Phase&, std::span<const std::uint64_t> parts)> prepare;
+  /// Runs on every worker at the end of the remake's epoch, and may empty that source again.
+  std::function<void(Phase&)> finish;
+  /// Whether each extent belongs to one part, and `make` writes only those that have no home.
+  bool fills_lost_extents = false;
+};
+
 /// For the tree codes; no part of the API. As Job::derive, but the phases of `make_all` first fill
 /// the arrays, and may fill the last source too. After a loss they find the recipe's values there.
 /// So they must write each record once, with that value, and must not read it before.
-void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all);
+void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all,
+                      const std::optional<InputRecipe>& input = std::nullopt);
+bool has_several_hosts(const Job& job);
 }  // namespace detail
 
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
@@ -524,7 +538,9 @@ class Job : public Accumulating {
   std::map<std::string, std::uint64_t> counters() const;
 
  private:
-  friend void detail::derive_in_phases(Job&, const Recipe&, const std::function<void()>&);
+  friend void detail::derive_in_phases(Job&, const Recipe&, const std::function<void()>&,
+                                       const std::optional<detail::InputRecipe>&);
+  friend bool detail::has_several_hosts(const Job&);
   explicit Job(std::unique_ptr<detail::Client> client);
   std::unique_ptr<detail::Client> owned_;
   int exceptions_at_join_;

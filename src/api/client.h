@@ -106,8 +106,10 @@ class Client {
   void fail_job(const std::string& message);
 
   /// As in Job. These six are in derived.cc.
-  void derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all);
-  void derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all);
+  void derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all,
+              const std::optional<InputRecipe>& input = std::nullopt);
+  void derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all,
+                        const std::optional<InputRecipe>& input);
   /// Collective. Makes one attempt to remake the lost extents of derived arrays.
   void remake_if_due();
   /// Throws UsageError if a derivation forbids the write.
@@ -205,7 +207,11 @@ class Client {
   std::string lost_extents();
   bool is_remake_due();
   wire::Outcome commit_remake();
+  bool must_prepare_remake(const std::string& lost) const;
+  void for_each_recipe(const std::string& lost, const Recipes::Visit& visit);
+  void prepare_remake(const std::string& lost);
   void run_recipes(const std::string& lost);
+  void filling_last_source(const Recipe& recipe, const std::function<void()>& work);
   wire::Outcome commit_between_phases(wire::Outcome mine);
   bool try_to_drop_derived();
 
@@ -249,6 +255,7 @@ class Client {
   std::atomic<ArrayId> recipe_at_work_{};  // It is making its arrays for the first time.
   std::atomic<ArrayId> source_to_fill_{};  // That making may still write it.
   std::atomic<uint32_t> remake_edges_ = 0;
+  std::optional<Stamp> remake_is_prepared_at_;
   const Generation first_generation_ = rank_info_.stamp.generation;
   std::multiset<int> thread_limits_{runtime_.settings().threads};
   std::atomic<bool> has_prefetched_parts_ = false;

@@ -4,6 +4,8 @@
 // workers see the same lost extents, and so all begin it before the first phase that is not saved.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "api/client.h"
 #include "base/check.h"
 #include "base/log.h"
@@ -36,6 +38,7 @@ std::vector<wire::Edit> edits_to_derive(const std::vector<ArrayId>& arrays,
                                         const wire::Derivation& derivation,
                                         const Catalogue& catalogue) {
   for (const uint32_t id : derivation.sources()) {
+    if (ArrayId{id} == Catalogue::kInput) continue;
     const wire::Array& source = *catalogue.find(ArrayId{id});
     if (!source.has_derivation() && std::ranges::count(arrays, ArrayId{id}) == 0) continue;
     throw UsageError(fmt::format("array '{}' can't be both derived and a source", source.name()));
@@ -97,7 +100,8 @@ void clear_part(Runtime& runtime, const RawArray& array, Range records) {
 
 ArrayId Client::id_of(const RawArray& array) { return existing(array.state_).id; }
 
-void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all) {
+void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&)>& make_all,
+                    const std::optional<InputRecipe>& input) {
   begin_phases("derive");
   save_interactive_epoch();
   const std::vector<ArrayId> arrays = ids_of(recipe.arrays);
@@ -108,6 +112,7 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
   derivation.set_run(rank_info_.run);
   derivation.set_recipe(raw(arrays.front()));
   for (const ArrayId source : ids_of(recipe.sources)) derivation.add_sources(raw(source));
+  if (input) derivation.add_sources(raw(Catalogue::kInput));
   const std::vector<wire::Edit> edits = runtime_.enter(
       [&](Worker&) { return edits_to_derive(arrays, derivation, replay_.catalogue()); });
   // A guest's arrays stay ordinary, since a remake is a commit of the run.
@@ -119,7 +124,7 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
   const bool must_make = recipes_.was_given(arrays.front()) || !edits.empty();
   const Recipe checked = recipes_
                              .add(recipe, arrays, ids_of(recipe.sources),
-                                  std::bind_front(clear_part, std::ref(runtime_)))
+                                  std::bind_front(clear_part, std::ref(runtime_)), input)
                              .recipe;
   if (!must_make) return;
   const ArrayId outer = recipe_at_work_.exchange(arrays.front());
@@ -132,13 +137,17 @@ void Client::derive(const Recipe& recipe, const std::function<void(const Recipe&
   }
 }
 
-void Client::derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all) {
+void Client::derive_in_phases(const Recipe& recipe, const std::function<void()>& make_all,
+                              const std::optional<InputRecipe>& input) {
+  const auto make = [&](const Recipe&) { filling_last_source(recipe, make_all); };
+  derive(recipe, make, input);
+}
+
+void Client::filling_last_source(const Recipe& recipe, const std::function<void()>& work) {
   EA_CHECK(!recipe.sources.empty());
-  derive(recipe, [&](const Recipe&) {
-    const ArrayId outer = source_to_fill_.exchange(id_of(recipe.sources.back()));
-    const Finally end([&] { source_to_fill_ = outer; });
-    make_all();
-  });
+  const ArrayId outer = source_to_fill_.exchange(id_of(recipe.sources.back()));
+  const Finally end([&] { source_to_fill_ = outer; });
+  work();
 }
 
 void Client::check_may_write(const ArrayState& array) const {
@@ -193,10 +202,27 @@ wire::Outcome Client::commit_remake() {
   const bool must_release_first = runtime_.enter([](Worker& worker) {
     return worker.attempt() != nullptr && worker.layout().has_damaged_copies();
   });
-  if (!must_release_first) run_recipes(lost_extents());
+  const std::string lost = lost_extents();
+  if (must_prepare_remake(lost)) {
+    prepare_remake(lost);
+    wire::Outcome outcome = commit_between_phases({});
+    remake_is_prepared_at_ = rank_info_.stamp;
+    return outcome;
+  }
+  if (!must_release_first) run_recipes(lost);
   wire::Outcome mine;
   mine.mutable_step()->set_is_remake(!must_release_first);
   return commit_between_phases(std::move(mine));
+}
+
+/// A preparation counts only for the epoch straight after it, in the same generation. So all
+/// workers agree, a replacement too, and nothing more has been lost since.
+bool Client::must_prepare_remake(const std::string& lost) const {
+  return remake_is_prepared_at_ != rank_info_.stamp &&
+         std::ranges::any_of(recipes_.all() | std::views::values, [&](const Recipes::Entry& entry) {
+           return entry.input && entry.input->prepare &&
+                  std::ranges::any_of(entry.arrays, std::bind_front(has_extent_of, lost));
+         });
 }
 
 /// The Replay hears nothing of it, and so keeps its deferred edits for the next phase.
@@ -208,19 +234,42 @@ wire::Outcome Client::commit_between_phases(wire::Outcome mine) {
   return outcome;
 }
 
-void Client::run_recipes(const std::string& lost) {
+/// Visits the recipes that have lost parts, as if in a phase.
+void Client::for_each_recipe(const std::string& lost, const Recipes::Visit& visit) {
   rules_.enter_phase();
   // This drops the recipes' reductions, which the first making has counted.
   const Finally end([this] { end_phase(); });
   contribution_.clear();
   Phase phase(this);
+  for (const auto& [id, entry] : recipes_.all()) {
+    const std::vector<uint64_t> parts = entry.parts_in(lost);
+    check_parts(entry.recipe);
+    if (!parts.empty()) visit(phase, entry, parts);
+  }
+  runtime_.attempts().close();
+  runtime_.attempts().check_is_complete();
+}
+
+void Client::prepare_remake(const std::string& lost) {
+  for_each_recipe(lost, [&](Phase& phase, const Recipes::Entry& entry, auto parts) {
+    if (!entry.input || !entry.input->prepare) return;
+    filling_last_source(entry.recipe, [&] { entry.input->prepare(phase, parts); });
+  });
+}
+
+void Client::run_recipes(const std::string& lost) {
   std::set<uint32_t> finished;
   for (const auto& [id, entry] : recipes_.all()) {
+    const bool has_half_made_extents =
+        id == recipe_at_work_ && !(entry.input && entry.input->fills_lost_extents);
+    if (!has_half_made_extents) finished.insert(raw(id));
+  }
+  runtime_.enter([&](Worker& worker) {
+    if (worker.attempt() != nullptr) worker.attempt()->set_finished_recipes(std::move(finished));
+  });
+  for_each_recipe(lost, [&](Phase& phase, const Recipes::Entry& entry, auto parts) {
     const Recipe& recipe = entry.recipe;
-    const std::vector<uint64_t> parts = entry.parts_in(lost);
-    check_parts(recipe);
-    if (id != recipe_at_work_) finished.insert(raw(id));
-    if (rank_info_.rank == 0 && !parts.empty()) {
+    if (rank_info_.rank == 0) {
       write_log_line(LogLevel::info,
                      fmt::format("remaking {} of the {} parts of '{}'", parts.size(), recipe.parts,
                                  recipe.arrays.front().name()));
@@ -229,12 +278,8 @@ void Client::run_recipes(const std::string& lost) {
       recipe.make(phase, parts[item]);
       runtime_.count(Counter::parts_remade, 1);
     });
-  }
-  runtime_.enter([&](Worker& worker) {
-    if (worker.attempt() != nullptr) worker.attempt()->set_finished_recipes(std::move(finished));
+    if (entry.input) filling_last_source(recipe, [&] { entry.input->finish(phase); });
   });
-  runtime_.attempts().close();
-  runtime_.attempts().check_is_complete();
 }
 
 /// Only the program could remake them, and it is ending. This is no phase, since a resume may go on
@@ -255,8 +300,13 @@ bool Client::try_to_drop_derived() {
   return true;
 }
 
-void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all) {
-  job.client_->derive_in_phases(recipe, make_all);
+void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all,
+                      const std::optional<InputRecipe>& input) {
+  job.client_->derive_in_phases(recipe, make_all, input);
+}
+
+bool has_several_hosts(const Job& job) {
+  return job.client_->runtime().settings().launcher_port != 0;
 }
 
 }  // namespace detail

@@ -48,7 +48,9 @@ std::vector<uint64_t> Recipes::Entry::parts_in(std::string_view extents) const {
 
 const Recipes::Entry& Recipes::add(Recipe recipe, std::vector<ArrayId> arrays,
                                    std::vector<ArrayId> sources,
-                                   std::function<void(const RawArray&, Range)> clear) {
+                                   std::function<void(const RawArray&, Range)> clear,
+                                   const std::optional<InputRecipe>& input) {
+  if (input && input->fills_lost_extents) clear = [](const RawArray&, Range) {};
   sources.insert(sources.end(), arrays.begin(), arrays.end());
   recipe.make = [given = recipe, usable = std::move(sources), clear = std::move(clear)](
                     Phase& phase, uint64_t part) {
@@ -63,7 +65,7 @@ const Recipes::Entry& Recipes::add(Recipe recipe, std::vector<ArrayId> arrays,
     const std::lock_guard lock(failed_mutex_);
     failed_.erase(id);
   }
-  return entries_[id] = {std::move(recipe), std::move(arrays), loop_depth_};
+  return entries_[id] = {std::move(recipe), std::move(arrays), loop_depth_, input};
 }
 
 bool Recipes::was_given(ArrayId id) const {

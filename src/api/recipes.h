@@ -17,15 +17,19 @@ class Recipes {
     Recipe recipe;
     std::vector<ArrayId> arrays;
     size_t loop_depth = 0;  ///< How many calls of Job::loop were open when it was given.
+    std::optional<InputRecipe> input;
 
     /// The parts that have records in a run list of extents.
     std::vector<uint64_t> parts_in(std::string_view extents) const;
   };
 
+  using Visit = std::function<void(Phase&, const Entry&, std::span<const uint64_t> parts)>;
+
   /// Returns the entry, whose `make` may use only the recipe's arrays and sources. It first calls
-  /// `clear` for the part's records in each array.
+  /// `clear` for the part's records in each array, unless it only fills lost extents.
   const Entry& add(Recipe recipe, std::vector<ArrayId> arrays, std::vector<ArrayId> sources,
-                   std::function<void(const RawArray&, Range)> clear);
+                   std::function<void(const RawArray&, Range)> clear,
+                   const std::optional<InputRecipe>& input);
   /// Whether the program gave this recipe in the present step, or tried to. Throws UsageError if it
   /// gave it outside the present loop.
   bool was_given(ArrayId id) const;

@@ -50,6 +50,12 @@ std::string releases_among(std::string_view moves) {
 }
 
 [[noreturn]] void refuse_other_bytes(const wire::Array& array) {
+  if (Catalogue::is_made_from_input(array)) {
+    throw DataUnavailable(fmt::format(
+        "array '{}' has lost records, and its input now gives other bytes than at first. Resume "
+        "with the input and the code that made it, or start again with --start-over",
+        array.name()));
+  }
   throw DataUnavailable(fmt::format(
       "derived array '{}' has lost records, and its recipe now gives other bytes than at first. "
       "Resume with the code and the kind of processor that made it. If the recipe can't repeat "
@@ -115,6 +121,10 @@ wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std:
   for_each_in(expected, [&](uint64_t extent, uint32_t checksum) {
     if (checksum == DerivedExtents::kAnyChecksum || !found.contains(extent)) return;
     if (as_recorded(found.peek()->value) != checksum) differing.insert(recipe_of(extent));
+  });
+  std::erase_if(differing, [&](uint32_t recipe) {
+    return !finished_recipes.contains(recipe) &&
+           Catalogue::is_made_from_input(*metadata.catalogue().find(ArrayId{recipe}));
   });
 
   RunWriter checksums, still_lost;

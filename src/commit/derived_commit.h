@@ -30,6 +30,9 @@ Task<> record_derived(Rounds& rounds, const Store& store, const Metadata& metada
 /// match, nothing is lost any more. Otherwise every extent of the recipe's arrays becomes lost, so
 /// that no program sees bytes of two makings together. But a finished recipe's arrays never get
 /// other values: for those this throws DataUnavailable, and the remake is not committed.
+///
+/// An unfinished recipe that reads an input has compared that input itself. Its extents differ
+/// because they were half made, so they only get their new checksums.
 wire::Derived judge_remake(const Metadata& metadata, std::string_view lost, std::string_view made,
                            const std::set<uint32_t>& finished_recipes);
 

@@ -67,6 +67,8 @@ class Comparison {
             {"extents_on_one_machine", on_one_machine_},
             {"derived_extents", derived.are_dropped() ? 0 : size_of(derived.checksums())},
             {"derived_extents_to_remake", derived.are_dropped() ? 0 : size_of(derived_to_remake())},
+            {"relies_on_input",
+             commit_.metadata.shown_catalogue().made_from(Catalogue::kInput) != nullptr},
             {"disagreeing_pairs", disagreeing_},
             {"blocks_without_a_sound_copy", size_of(lost)},
             {"lost", list_lost_records(lost, commit_.metadata)},
@@ -277,6 +279,8 @@ std::string format_findings(const Findings& findings) {
         "{} extents of derived arrays need no second copy, and a resume will remake {} of them\n",
         count("derived_extents"), count("derived_extents_to_remake"));
   }
+  if (findings.value("relies_on_input", false))
+    text += "the points are not saved yet: after a loss, their run reads its input again\n";
   text += fmt::format("read {} copies of blocks on {} disks: ", count("block_copies_read"),
                       count("disks"));
   if (findings["ok"] && findings.value("shared_disk", false) && count("copies") > 1) {

@@ -33,6 +33,7 @@ Json list_array(const wire::Array& array, uint32_t block_bytes, std::span<const 
           {"record_bytes", array.record_bytes()},
           {"type", array.type()},
           {"derived", array.has_derivation()},
+          {"relies_on_input", Catalogue::is_made_from_input(array)},
           {"bytes", array.size() * array.record_bytes()},
           {"bytes_in_written_extents", records_in_use * array.record_bytes()}};
 }
@@ -87,7 +88,11 @@ std::string format_arrays(const Json& arrays) {
     text += row(array["name"].get<std::string>(), array["records"].get<uint64_t>(),
                 format_size(array["bytes"]), format_size(array["bytes_in_written_extents"]),
                 type.empty() ? array["record_bytes"].dump() + " opaque bytes" : type);
-    if (array["derived"]) text += " (derived: one copy)";
+    if (array["relies_on_input"]) {
+      text += " (not saved: one copy, and the run's input)";
+    } else if (array["derived"]) {
+      text += " (derived: one copy)";
+    }
   }
   return text;
 }

@@ -10,9 +10,13 @@ namespace epocharray::trees {
 namespace {
 
 LoadedPoints load_all(Job& job, const std::string& name, const PointDecoder& decoder) try {
-  return load_points(job, name, decoder.table().rows,
-                     std::bind_front(&PointDecoder::read, &decoder), decoder.origin(),
-                     decoder.space());
+  const auto own = std::make_shared<const PointDecoder>(decoder);
+  PointOrigin origin = own->origin();  // The source keeps `own` alive for it.
+  // Sines and cosines may differ between two hosts' libraries.
+  origin.can_be_read_again = !decoder.table().files.empty() && decoder.table().array.empty() &&
+                             !decoder.has_sky_coordinates();
+  return load_points(job, name, decoder.table().rows, std::bind_front(&PointDecoder::read, own),
+                     origin, decoder.space());
 } catch (const UnusableRow& error) {
   const Results results = job.phase("look at a bad row", [&](Phase& phase) {
     phase.for_each(1, [&](std::uint64_t) {

@@ -8,6 +8,7 @@
 #include "trees/sort/derived_points.h"
 #include "trees/sort/disk_budget.h"
 #include "trees/sort/loaded_runs.h"
+#include "trees/sort/reload.h"
 #include "trees/sort/tree_writer.h"
 #include "trees/tree.h"
 
@@ -17,15 +18,16 @@ namespace {
 /// Collects the buckets of a first sort from their runs, a group at a time, and writes them.
 class GroupBuilder {
  public:
-  GroupBuilder(Job& job, TreeWriter& writer, const Runs& runs, const SortPlan& plan)
+  GroupBuilder(Job& job, TreeWriter& writer, const LoadedRuns& loaded)
       : job_(job),
         writer_(writer),
         tree_(writer.tree()),
-        runs_(runs),
-        plan_(plan),
+        runs_(loaded.runs),
+        plan_(loaded.plan),
+        reload_(loaded.reload.get()),
         scratch_(job, most_bytes()) {}
 
-  /// Returns null unless the points are derived, in which case the runs must stay.
+  /// Returns null unless the points are derived.
   std::shared_ptr<const DerivedPoints> run(std::optional<ShortLife> life) const {
     const DiskBudget budget(job_, tree_.layout,
                             {.consumed = {runs_.records()},
@@ -34,7 +36,14 @@ class GroupBuilder {
                              .wants_to_derive = life && plan_.may_derive});
     std::optional<double> step_bytes;
     if (life && writer_.migration() != nullptr) step_bytes = life->filled_bytes;
-    if (budget.may_derive_output(step_bytes)) {
+    const double extents_in_bucket = 1.0 * tree_.layout.points / tree_.buckets.count() /
+                                     tree_.points.states().records_per_extent();
+    const double discardable = std::max(0.0, 1 - 1 / extents_in_bucket);
+    if (reload_ != nullptr && budget.may_derive_from_input(step_bytes, discardable)) {
+      return reload_->derive_tree(job_, tree_, runs_,
+                                  [&] { write_all(budget, /*keeps_runs=*/false); });
+    }
+    if (reload_ == nullptr && budget.may_derive_output(step_bytes)) {
       return derive_points(job_, tree_, runs_, [&] { write_all(budget, /*keeps_runs=*/true); });
     }
     write_all(budget, /*keeps_runs=*/false);
@@ -152,6 +161,7 @@ class GroupBuilder {
   const Tree& tree_;
   const Runs& runs_;
   const SortPlan& plan_;
+  const Reload* const reload_;
   const ThreadScratch scratch_;
 };
 
@@ -186,7 +196,10 @@ TreeWriter::HomeOf first_homes(const Job& job, const LoadedRuns& loaded) {
 Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
                 std::optional<double> next_dt, std::optional<ShortLife> life) {
   LoadedRuns loaded = *points.contents;
-  if (loaded.plan.partitions) loaded.runs = refine_points(job, loaded);
+  if (loaded.plan.partitions) {
+    loaded.runs = refine_points(job, loaded);
+    loaded.reload = nullptr;
+  }
   loaded.runs.index(job, loaded.layout.thread_bytes);
   loaded.buckets = loaded.buckets.with_sizes(job, loaded.runs.measurer());
   // If the runs' directory disagreed with the load, points would be lost silently.
@@ -199,7 +212,8 @@ Tree build_tree(Job& job, LoadedPoints points, const TreeShape& shape,
   TreeWriter writer(job,
                     {loaded.name, loaded.layout, loaded.space, shape, std::move(loaded.buckets)},
                     loaded.name + ".tree0", next_dt, first_homes(job, loaded));
-  auto derived = GroupBuilder(job, writer, loaded.runs, loaded.plan).run(life);
+  auto derived = GroupBuilder(job, writer, loaded).run(life);
+  if (derived && loaded.reload) loaded.runs.records().drop();
   writer.tree().nodes.put_top(job, writer.tree().buckets, shape.summarizer);
   if (!derived) job.phase("drop the runs of " + loaded.name, [&](Phase&) { loaded.runs.drop(); });
   Tree tree = writer.tree();

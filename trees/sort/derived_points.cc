@@ -64,7 +64,8 @@ void write_again(const Tree& tree, std::uint64_t bucket, std::span<const Point> 
 
 void derive_buckets(Job& job, const Tree& tree, std::vector<RawArray> sources,
                     const std::function<void(const Tree& own, std::uint64_t bucket)>& make,
-                    const std::function<void()>& build) {
+                    const std::function<void()>& build,
+                    const std::optional<epocharray::detail::InputRecipe>& input) {
   job.parameter("version of the bucket sort", LocalTree::kOrderVersion);
   const auto own = std::make_shared<Tree>(tree);
   own->points = tree.points.with_states(tree.points.states());  // No step locks this handle.
@@ -74,22 +75,27 @@ void derive_buckets(Job& job, const Tree& tree, std::vector<RawArray> sources,
       .parts = tree.buckets.count(),
       .records_of = [own](std::uint64_t bucket) { return own->buckets.points_of(bucket); },
       .make = [own, make](Phase&, std::uint64_t bucket) { make(*own, bucket); }};
-  epocharray::detail::derive_in_phases(job, recipe, build);
+  epocharray::detail::derive_in_phases(job, recipe, build, input);
 }
 
-std::shared_ptr<const DerivedPoints> derive_points(Job& job, const Tree& tree, const Runs& runs,
-                                                   const std::function<void()>& build) {
+std::shared_ptr<const DerivedPoints> derive_points(
+    Job& job, const Tree& tree, const Runs& runs, const std::function<void()>& build,
+    const std::optional<epocharray::detail::InputRecipe>& input) {
   std::vector<RawArray> sources = runs.arrays();
   sources.push_back(tree.buckets.offsets().array());
+  if (input) {
+    sources.push_back(tree.buckets.partition_planes());
+    std::swap(sources.front(), sources.back());  // The recipe fills the runs' records.
+  }
   derive_buckets(job, tree, std::move(sources), std::bind_front(sort_again, std::ref(job), runs),
-                 build);
+                 build, input);
   return std::make_shared<DerivedPoints>(DerivedPoints{runs, tree.points.states()});
 }
 
 void drop_abandoned_points(Job& job, const std::string& name) {
   bool has_logs = false;
   for (const ArrayInfo& info : job.arrays()) {
-    if (!info.name.starts_with(name + ".tree")) continue;
+    if (!info.name.starts_with(name + ".tree") && info.name != name + ".runs") continue;
     has_logs =
         has_logs || (is_numbered(info.name, name + ".tree") && info.name.ends_with(kLogSuffix));
     if (const RawArray array = job.open(info.name, info.type); array.is_derived()) array.drop();

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "trees/point.h"
+#include "trees/stored/migration.h"
 
 namespace epocharray::trees {
 namespace {
@@ -29,11 +30,11 @@ constexpr double kSmallestLastPhase = 0.1;
 /// and gains little from freeing its input in small pieces. The margin is taken when the tree is
 /// planned, so that the step seldom has to take two passes after all.
 ///
-/// This value keeps a derived first tree off for the main job, which needs 1.54. Deriving would
-/// write 34 bytes a point less, and send 26 less. It is off because the first step then gives back
-/// the time that the sort gains, and the disks peak at 2.99 times the array, where 3 is promised.
-/// Raise it only where bytes written or sent cost more than that slack is worth. Points that
-/// compress 3% better are derived already. journal/derived-arrays.md has the measurements.
+/// If the runs must stay, this keeps the main job's first tree ordinary: it needs 1.54. Deriving
+/// would write 34 bytes a point less, and send 26 less. It is off because the first step then gives
+/// back the time that the sort gains, and the disks peak at 2.99 times the array, where 3 is
+/// promised. Raise it only where bytes written or sent cost more than that slack is worth. Points
+/// that compress 3% better are derived already. journal/derived-arrays.md has the measurements.
 constexpr double kBudgetToDerive = 1.5;
 constexpr double kHardLimit = 1.56;
 constexpr double kSmallestPhaseAfterDerived = 0.1;
@@ -58,6 +59,11 @@ double workers_share(const Layout& layout) {
   return kWorkerBytes * layout.workers / ((layout.points + 1) * sizeof(Point));
 }
 
+/// For a pass that relies on few discards or none, and so needs no margin for them.
+double narrow_budget(const Layout& layout) {
+  return std::max(kLeastBudget, kBudgetToDerive - workers_share(layout));
+}
+
 /// 0 if they are off.
 double disk_for_logs() {
   const char* const setting = std::getenv(kDiskForLogs);
@@ -66,18 +72,22 @@ double disk_for_logs() {
   throw UsageError(std::string(kDiskForLogs) + " must be a number, such as 4.5");
 }
 
-/// If the points take far less disk than kWorkerBytes for each worker, keeping to a budget is not
-/// worth the extra syncs.
-bool are_negligible(const Layout& layout) {
+}  // namespace
+
+bool DiskBudget::are_negligible(const Layout& layout) {
   const double each = std::min(kWorkerBytes / 4, layout.thread_bytes / 2.0);
   return layout.points * sizeof(Point) < each * layout.workers;
 }
 
-}  // namespace
+bool DiskBudget::may_derive_runs(const Layout& layout, double disk_share) {
+  const double migrants = Migration::kUsualBytesPerPoint / sizeof(Point);
+  return disk_share / 2 + disk_share * kGrowth + migrants <= narrow_budget(layout);
+}
 
 DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     : least_phases_(rewrite.is_guess ? 2 : 1),
       budget_(std::max(kLeastBudget, kBudget - workers_share(layout))),
+      narrow_budget_(narrow_budget(layout)),
       shards_(layout.shards),
       workers_(layout.workers),
       is_negligible_(are_negligible(layout)) {
@@ -126,6 +136,13 @@ bool DiskBudget::may_derive_output(std::optional<double> step_bytes) const {
   if (!step_bytes) return true;
   const double next_tree = output_ + *step_bytes / sizeof(Point);
   return input_ + input_ * kShareOfSources / 2 + next_tree <= kBudgetToDerive;
+}
+
+bool DiskBudget::may_derive_from_input(std::optional<double> step_bytes, double discardable) const {
+  if (!wants_to_derive_ || least_phases_ > 1) return false;
+  if (!step_bytes) return true;
+  const double left = output_ / 2 * (1 - (1 - kShareOfSources) * discardable);
+  return left + output_ + *step_bytes / sizeof(Point) <= narrow_budget_;
 }
 
 std::optional<DiskBudget> DiskBudget::with_log(double log_bytes) const {

@@ -33,11 +33,19 @@ class DiskBudget {
     /// Whether the pass may add far more than `added_bytes`. It is then given at least two phases,
     /// so that after the first it can give up writing the additions (the migrants).
     bool is_guess = false;
-    /// Whether `may_derive_output` will be asked.
+    /// Whether `may_derive_output` or `may_derive_from_input` will be asked.
     bool wants_to_derive = false;
     /// Whether `with_log` or `beside_logs` will be asked.
     bool wants_to_log = false;
   };
+
+  /// Whether the points take so little disk beside each worker's own files, that saving some of it
+  /// is not worth any extra sync.
+  static bool are_negligible(const Layout& layout);
+
+  /// Whether one copy of a load's runs fits beside two of their tree, if a copy takes `disk_share`
+  /// of the points' size. The sort can discard little of such runs: only whole extents.
+  static bool may_derive_runs(const Layout& layout, double disk_share);
 
   /// Collective: a small phase, unless the points are very few.
   DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite);
@@ -49,6 +57,9 @@ class DiskBudget {
   /// Whether the input may stay beside one copy of the output. If a step is to follow, this allows
   /// for its output too, which gains `step_bytes` for each point.
   bool may_derive_output(std::optional<double> step_bytes) const;
+  /// The same if the input need not stay. That step can discard only whole extents of the states,
+  /// which is the share `discardable` of them.
+  bool may_derive_from_input(std::optional<double> step_bytes, double discardable) const;
   /// The budget of the same step if its output gets one copy, beside a log of `log_bytes` for each
   /// point. Its input then stays, unless that is derived. Nothing if the disks have no room for
   /// this step and the log of the next.
@@ -74,6 +85,7 @@ class DiskBudget {
 
   double least_phases_;
   double budget_;
+  double narrow_budget_;
   double budget_with_logs_ = 0;
   std::uint64_t shards_;
   std::uint64_t workers_;
@@ -85,7 +97,7 @@ class DiskBudget {
   double input_ = 0;
   double kept_ = 0;
   double output_ = 0;
-  double added_ = 0;  // A part of the output.
+  double added_ = 0;         // A part of the output.
 };
 
 }  // namespace epocharray::trees

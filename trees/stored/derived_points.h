@@ -33,7 +33,8 @@ struct History {
 };
 
 /// What a tree keeps if its points are derived arrays. They are made from the runs of a load
-/// (sort/derived_points.h), or from a history (motion/replay.h).
+/// (sort/derived_points.h), or from a history (motion/replay.h). If the input can be read again,
+/// the runs have records only during a remake (sort/reload.h).
 struct DerivedPoints {
   std::optional<Runs> runs;
   RawArray states;  ///< The derived ones, even if a copy has replaced them in the tree.

@@ -66,6 +66,10 @@ const wire::Array* Catalogue::made_from(ArrayId source) const {
   return nullptr;
 }
 
+bool Catalogue::is_made_from_input(const wire::Array& array) {
+  return std::ranges::count(array.derivation().sources(), raw(kInput)) > 0;
+}
+
 std::vector<ArrayId> Catalogue::derived_by_others(uint64_t run) const {
   std::vector<ArrayId> found;
   for (const ArrayId id : derived_) {

@@ -43,6 +43,9 @@ class Catalogue {
   const std::set<ArrayId>& derived() const { return derived_; }
   /// One of the derived arrays that have this source, or null.
   const wire::Array* made_from(ArrayId source) const;
+  /// Among a derivation's sources, this stands for an input outside the store.
+  static constexpr ArrayId kInput{};
+  static bool is_made_from_input(const wire::Array& array);
   /// The derived arrays whose recipes are in the program of another run than `run`.
   std::vector<ArrayId> derived_by_others(uint64_t run) const;
   std::optional<std::string> attribute(std::string_view name) const;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/run_list.h"
+#include "epocharray/errors.hpp"
 #include "rpc/wire/convert.h"
 
 namespace epocharray {
@@ -70,6 +71,15 @@ void Metadata::note_lost(const std::string& extents) {
   change.set_lost(extents);
   change.set_are_dropped(derived_.are_dropped());
   take_in(change);
+  for (const ArrayId id : catalogue_.derived()) {
+    const wire::Array& array = *catalogue_.find(id);
+    if (derived_.are_dropped() || !Catalogue::is_made_from_input(array) ||
+        !has_extent_of(extents, id)) {
+      continue;
+    }
+    throw DataUnavailable("array '" + array.name() +
+                          "' has lost records, which its run must first read from its input again");
+  }
 }
 
 Catalogue Metadata::shown_catalogue() const {

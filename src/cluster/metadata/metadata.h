@@ -27,6 +27,7 @@ class Metadata {
   const Catalogue& catalogue() const { return catalogue_; }
   const DerivedExtents& derived() const { return derived_; }
   /// For a checkpoint, which may come between the loss of derived extents and the next commit.
+  /// Throws DataUnavailable if that checkpoint would depend on an input outside the store.
   void note_lost(const std::string& extents);
   /// The catalogue for anybody but the run: without the derived arrays that its end has dropped.
   Catalogue shown_catalogue() const;

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kExtents = 10;
 constexpr ArrayId kSource{2};
 
-Task<> create_derived(Client& client) {
+Task<> create_derived_from(ArrayId made_from, Client& client) {
   co_await create(client, kExtents * kExtentBytes);
   wire::Array array = client.arrays().at(kArray), source = array;
   source.set_id(raw(kSource));
@@ -21,9 +21,11 @@ Task<> create_derived(Client& client) {
   co_await client.put(kSource, own);
   array.mutable_derivation()->set_run(client.rank_info().run);
   array.mutable_derivation()->set_recipe(raw(kArray));
-  array.mutable_derivation()->add_sources(raw(kSource));
+  array.mutable_derivation()->add_sources(raw(made_from));
   co_await client.edit(wire::Edit::DERIVE, array);
 }
+
+Task<> create_derived(Client& client) { return create_derived_from(kSource, client); }
 
 bool has_lost(Client& client) {
   return client.worker().attempt() != nullptr && !client.worker().layout().lost().empty();
@@ -114,6 +116,25 @@ TEST(Derived, ARemakeWithOtherBytesLosesTheWholeArray) {
     script.faults.destroy(script.machine(scenario.seed % 4));
     auto counts = script.finish();
     EXPECT_TRUE(was_all_lost);
+    return counts;
+  });
+}
+
+TEST(Derived, AnUnfinishedArrayFromAnInputTakesTheRemadeExtentsAlone) {
+  with_many_seeds({1, 1, 1, 1}, [](const Scenario& scenario) {
+    bool was_any_lost = false;
+    const Body complete_extents = [&](Client& client) {
+      EXPECT_FALSE(has_more_than(client.worker().layout().lost(), kExtents - 1));
+      was_any_lost |= has_lost(client);
+      return has_lost(client) ? client.remake(Client::Remade::otherwise) : read_all(client);
+    };
+    std::vector<Body> bodies = with_many(complete_extents);
+    bodies.front() = std::bind_front(create_derived_from, Catalogue::kInput);
+    Script script(scenario, bodies);
+    script.run_to_epoch(2);
+    script.faults.destroy(script.machine(scenario.seed % 4));
+    auto counts = script.finish();
+    EXPECT_TRUE(was_any_lost);
     return counts;
   });
 }

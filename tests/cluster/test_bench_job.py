@@ -82,6 +82,14 @@ def test_phases_are_as_large_as_the_disks_allow(start):
     assert digests[0] == tight_digests[0]
 
 
+def test_the_last_step_of_unkind_points_writes_only_their_motion(start):
+    shape = ("--workers", 2, "--machines", 2, "--cache", "128MiB")
+    figures = start(*JOB[:3], *shape, "--steps", 2, "--unkind").succeeds().result()
+    written = {stage["name"]: stage["disk_bytes_written"] for stage in figures["stages"]}
+    assert written["gravity 2"] < 0.65 * written["knn and gravity 1"]
+    assert figures["ok"] and figures["peak_disk_over_array"] < 3
+
+
 def test_killed_machines_change_no_bit_of_the_result(start):
     options = (*JOB, "--points", 1_500_000, "--max-restarts", 10)
     clean = start(*options).succeeds().result()

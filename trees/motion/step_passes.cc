@@ -365,8 +365,8 @@ PassResults StepPasses::kick_into_log() const {
 PassResults StepPasses::move_into_set(const DiskBudget& budget) const {
   const Tree& old = saved.old;
   const Layout& layout = old.layout;
-  const bool as_changes =
-      saved.step.then == Then::read && kick && !old.neighbourhoods && budget.may_keep_input();
+  const bool as_changes = saved.step.then == Then::read && kick && !old.neighbourhoods &&
+                          budget.may_keep_input(saved.step.remainders == StepRemainders::none);
   const Array<Point> output(fresh_array(job, {old.name + ".moved", layout.points, sizeof(Point),
                                               as_changes ? "" : record_type<Point>()}));
   saved.settled = {old.name, layout, as_changes ? SetPoints(output, old.points) : output,

@@ -106,6 +106,7 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
     // resumed must keep its phases.
     phase.max("grown", rewrite.grown_bytes);
     phase.max("frees at saves", rewrite.is_guess ? 0 : 1);
+    phase.max("bounds changes", 1);
     phase.max("derives", rewrite.wants_to_derive && job.machines() > 1 ? 1 : 0);
     if (rewrite.wants_to_log) phase.min("disk for logs", disk_for_logs());
   });
@@ -123,12 +124,17 @@ DiskBudget::DiskBudget(Job& job, const Layout& layout, const Rewrite& rewrite)
   added_ = rewrite.added_bytes / sizeof(Point);
   output_ = std::clamp((grown + share("kept") + share("uncopied")) * kGrowth, kSmallestPhase, 1.0) +
             added_;
+  // The positions take less than the sources do, with their ids and masses.
+  if (results.integer("bounds changes") != 0)
+    most_changes_ = share("kept") + 1.0 * sizeof(Velocity) / sizeof(Point) + added_;
 }
 
 bool DiskBudget::has_room_for_both() const { return input_ + kept_ + output_ <= budget_; }
 
-bool DiskBudget::may_keep_input() const {
-  return frees_at_saves_ && !has_derived_input_ && has_room_for_both();
+bool DiskBudget::may_keep_input(bool changes_only_motion) const {
+  const bool has_room_for_motion = input_ + kept_ + most_changes_ <= narrow_budget_;
+  return frees_at_saves_ && !has_derived_input_ &&
+         (has_room_for_both() || (changes_only_motion && has_room_for_motion));
 }
 
 bool DiskBudget::may_derive_output(std::optional<double> step_bytes) const {

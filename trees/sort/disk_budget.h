@@ -52,8 +52,9 @@ class DiskBudget {
 
   /// Whether the input may stay until all of the output is written.
   bool has_room_for_both() const;
-  /// Whether the output may refer to the input, which then stays for good.
-  bool may_keep_input() const;
+  /// Whether the output may refer to the input, which then stays for good. That takes less room if
+  /// it needs only the positions, the float32 velocities and what the step fills.
+  bool may_keep_input(bool changes_only_motion) const;
   /// Whether the input may stay beside one copy of the output. If a step is to follow, this allows
   /// for its output too, which gains `step_bytes` for each point.
   bool may_derive_output(std::optional<double> step_bytes) const;
@@ -97,6 +98,7 @@ class DiskBudget {
   double input_ = 0;
   double kept_ = 0;
   double output_ = 0;
+  double most_changes_ = 1;  // What an output that refers to the input can take at worst.
   double added_ = 0;         // A part of the output.
 };
 

@@ -107,6 +107,8 @@ inline constexpr float kOneSourceShare = 0.3f;
 inline constexpr float kRoughRootShare = 0.25f;
 inline constexpr float kMostRoughPull = 0.5f;
 inline constexpr float kLeastRoughPull = 0.15f;
+/// So would they if the spline reached further than this share of a group's radius.
+inline constexpr float kMostRoughReach = 0.5f;
 /// A smaller set is summed mostly by pairs, whose error would show, and gains nothing from speed.
 inline constexpr std::uint64_t kLeastPointsForRoughRoots = 4096;
 /// A point is redone if its acceleration was overestimated by this factor.

@@ -9,7 +9,7 @@ namespace epocharray::trees::gravity {
 namespace {
 
 /// The pulls of one source's points on a register of targets. Unless `kRefined`, they are only as
-/// good as the processor's estimate of a square root.
+/// good as the processor's estimate of a square root, and know nothing of the spline.
 template <class Law, bool kRefined>
 class Pairs {
  public:
@@ -19,27 +19,31 @@ class Pairs {
 
   /// A source that is not a group counts as one point.
   EA_INLINE void add_all(const Cell& source) {
-    const Group* group = source.group;
-    const auto add = [&](int i, float mass) EA_INLINE {
-      add_at(group->position[0][i], group->position[1][i], group->position[2][i], mass, added_);
-    };
-    if (group == nullptr) {
-      add_at(0, 0, 0, source.mass, added_);
-    } else if (group->unit_masses) {
-#pragma GCC unroll 8
-      for (int i = 0; i < kLanes; ++i) add(i, 1.0f);
-    } else {
-      for (int first = 0; first < source.leaf_points; first += 2)
-        unroll<0, 2>([&](auto i) EA_INLINE { add(first + i, group->mass[first + i]); });
+    source.group ? add_group(*source.group, source)
+                 : add({{at[0], at[1], at[2]}, squared_length(at, added_)}, source.mass);
+  }
+
+  EA_INLINE void add_group(const Group& group, const Cell& cell) {
+    if (group.unit_masses) return add_lanes(group, [](int) EA_INLINE { return 1.0f; });
+    if (!kRefined && cell.leaf_points > kLanes - 4)
+      return add_lanes(group, [&](int i) EA_INLINE { return group.mass[i]; });
+    for (int first = 0; first < cell.leaf_points; first += 2) {
+      unroll<0, 2>([&](auto i) EA_INLINE {
+        add(separate(group, first + i, added_), group.mass[first + i]);
+      });
     }
   }
 
   /// The lanes in `same` hold the source point itself. For them it is treated as massless and far
   /// away.
   EA_INLINE void add_but_to(Integers same, const Group& group, int i) {
-    add_at(group.position[0][i], group.position[1][i], group.position[2][i],
-           Register(Integers(splat(group.mass[i])) & ~same),
-           added_ + Register(Integers(splat(1e37f)) & same));
+    add(separate(group, i, added_ + Register(Integers(splat(1e37f)) & same)),
+        Register(Integers(splat(group.mass[i])) & ~same));
+  }
+
+  /// The lanes whose pairs all lay beyond the spline's reach. Only for pairs that are not refined.
+  EA_INLINE Mask newtonian() const {
+    return Law::kSpline ? at_most(splat(reach_ * reach_), nearest_) : first_lanes(kWidth);
   }
 
   Register at[3];        ///< Where the targets are, from the source's centre.
@@ -47,11 +51,26 @@ class Pairs {
   Register tide{};       ///< The sum of the pulls over the distances.
 
  private:
-  EA_INLINE void add_at(float x, float y, float z, auto mass, Register added) {
-    const Register away[3] = {at[0] - x, at[1] - y, at[2] - z};
-    const Register squared = squared_length(away, added);
+  struct Separation {
+    Register away[3], squared;
+  };
+
+  EA_INLINE Separation separate(const Group& group, int i, Register added) const {
+    const Register x = at[0] - group.position[0][i], y = at[1] - group.position[1][i],
+                   z = at[2] - group.position[2][i];
+    return {{x, y, z}, added + x * x + y * y + z * z};
+  }
+
+  EA_INLINE void add_lanes(const Group& group, const auto& mass_of) {
+#pragma GCC unroll 16
+    for (int i = 0; i < kLanes; ++i) add(separate(group, i, added_), mass_of(i));
+  }
+
+  EA_INLINE void add(const Separation& separation, auto mass) {
+    const auto& [away, squared] = separation;
     Register potential, pull;
-    if (Law::kSpline && at_most(squared, splat(reach_ * reach_)) != 0) {
+    if constexpr (Law::kSpline && !kRefined) nearest_ = kSmaller(nearest_, squared);
+    if (Law::kSpline && kRefined && at_most(squared, splat(reach_ * reach_)) != 0) {
       const SplineDistance distance(squared, reach_);
       const SplineFactors<1, Register> factors(distance.q);
       potential = mass * distance.inverse;
@@ -69,6 +88,7 @@ class Pairs {
 
   const Register added_;
   const float reach_;
+  Register nearest_ = splat(INFINITY);  // Squared.
 };
 
 class GroupSum {
@@ -125,6 +145,9 @@ class GroupSum {
   void add(Sources far, Sources close, float allowed, float rough_pull, const auto& walk) {
     per_most_blur_ = 1 / (allowed * (kResolution / 0x1p-24f) + 1e-37f);
     per_rough_tide_ = 1 / (rough_pull * std::sqrt(rough_pull));
+    for (const Interaction& interaction : close) {
+      prefetch<sizeof(Group)>(interaction.source->group);
+    }
     with_law(softening_, [&](const auto& law) {
       // Add in chunks: in a single sum, thousands of pulls that cancel would leave mostly rounding
       // error.
@@ -153,7 +176,14 @@ class GroupSum {
 
  private:
   static constexpr std::size_t kMostCells = SplineSplit::kMost;
-  static constexpr std::size_t kMostGroups = 16;
+  static constexpr std::size_t kMostGroups = 48;
+
+  struct RoughSource {
+    const Interaction* interaction;
+    const Group* group;
+    float resolution;     ///< Of the pairs.
+    float per_most_tide;  ///< Beyond that tide, the pairs need more care.
+  };
 
   struct PairSums {
     EA_INLINE void add(const auto& pairs, float resolution) {
@@ -266,40 +296,55 @@ class GroupSum {
   template <class Law>
   [[gnu::noinline]] void add_points(const Law& law, Sources sources) {
     const int parts = slices_for(cell_.leaf_points);
+    const float own_resolution = cell_.group->resolution, per_rough_tide = per_rough_tide_;
     PairSums sums[kRegisters] = {};
-    for (std::size_t next = 0; next < sources.size();) {
-      const Interaction& interaction = sources[next++];
-      prefetch<sizeof(Group)>(sources[std::min(next, sources.size() - 1)].source->group);
+    RoughSource rough[kMostGroups], *end = rough;
+    for (const Interaction& interaction : sources) {
       const Cell& source = *interaction.source;
       const Group* group = source.group;
       std::int32_t places[kLanes];
       const bool is_shared = group && interaction.image == 0 && may_hold_targets(source, places);
-      if (is_shared || group == nullptr || per_rough_tide_ == INFINITY) [[unlikely]] {
+      if (is_shared || group == nullptr || per_rough_tide == INFINITY) [[unlikely]] {
         for (int part = 0; part < parts; ++part)
           add_refined(law, interaction, is_shared ? places : nullptr, part, sums[part]);
         continue;
       }
-      const float resolution = cell_.group->resolution + group->resolution;
+      const float resolution = own_resolution + group->resolution;
       // A point's pull is at most the cube root of its mass times the square of its tide. The other
       // two bounds are those of `add_refined`.
       const float per_most_tide = kLarger(
-          group->root_of_heaviest * per_rough_tide_,
+          group->root_of_heaviest * per_rough_tide,
           resolution * kLarger(per_most_blur_, power<2>(resolution) * group->per_least_mass));
-      for (int part = 0; part < parts; ++part) {
-        Pairs<Law, false> pairs(law, source);
-        view_.slice(part).separate(interaction, pairs.at);
-        pairs.add_all(source);
-        if (at_most(pairs.tide * per_most_tide, splat(1)) == first_lanes(kWidth)) [[likely]] {
-          sums[part].add(pairs, resolution);
-        } else {
-          add_refined(law, interaction, nullptr, part, sums[part]);
-        }
-      }
+      *end++ = {&interaction, group, resolution, per_most_tide};
     }
     for (int part = 0; part < parts; ++part) {
+      for (std::uint64_t left = add_rough(law, {rough, end}, part, sums[part]); left != 0;
+           left &= left - 1)
+        add_refined(law, *rough[__builtin_ctzll(left)].interaction, nullptr, part, sums[part]);
       add_to_near(part, sums[part].field);
       blur_.part[part] += sums[part].blur;
     }
+  }
+
+  /// Returns a bit for each source that it has left out, since it came too near.
+  template <class Law>
+  [[gnu::noinline]] std::uint64_t add_rough(const Law& law, std::span<const RoughSource> sources,
+                                            int part, PairSums& sums) const {
+    const Slice slice = view_.slice(part);
+    std::uint64_t left_out = 0;
+    for (const RoughSource& source : sources) {
+      const Cell& cell = *source.interaction->source;
+      Pairs<Law, false> pairs(law, cell);
+      slice.separate(*source.interaction, pairs.at);
+      pairs.add_group(*source.group, cell);
+      if ((at_most(pairs.tide * source.per_most_tide, splat(1)) & pairs.newtonian()) ==
+          first_lanes(kWidth)) [[likely]] {
+        sums.add(pairs, source.resolution);
+      } else {
+        left_out |= std::uint64_t{1} << (&source - sources.data());
+      }
+    }
+    return left_out;
   }
 
   /// `places` are null unless the source may hold some of the targets.

@@ -235,6 +235,10 @@ class LeafSolver {
   /// The strongest pull of one point that may go without a refined square root.
   float rough_pull(const Target& group) const {
     if (evaluation_->roots[0].node->points.size() < tuning::kLeastPointsForRoughRoots) return 0;
+    const Softening& softening = evaluation_->softening;
+    if (softening.kernel == Kernel::spline &&
+        spline_reach(softening.own()) > tuning::kMostRoughReach * group.cell->radius)
+      return 0;
     const float share =
         tuning::kRoughRootShare / kRootError * evaluation_->accuracy * group.discount;
     if (share < tuning::kLeastRoughPull) return 0;

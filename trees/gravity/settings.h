@@ -51,6 +51,14 @@ struct Settings {
   bool is_part = false;
 };
 
+/// Which calls of a solver measure their error. By default all do.
+struct Rotation {
+  /// Whether the last forces on nearly these positions were well within their accuracy, without a
+  /// second try. In a large tree, calls that show no sign of trouble then take turns.
+  bool is_trusted = false;
+  std::uint64_t turn = 0;  ///< One more than for those forces.
+};
+
 /// What all other points do to one.
 struct Force {
   static constexpr char kRecordType[] = "[('acceleration', '<f4', (3,)), ('potential', '<f4')]";
@@ -72,10 +80,13 @@ struct Work {
   /// In calls that ran again, since most of their forces cancelled.
   std::uint64_t repeated_points = 0;
   std::uint64_t measured_points = 0;  ///< Solved by a Reference too, to measure the error.
-  std::uint64_t missed_points = 0;    ///< In calls that ran again, since that error was too large.
-  std::uint64_t walked_points = 0;    ///< Left to the Reference, since no try was good enough.
-  std::uint64_t mesh_points = 0;      ///< Solved with a mesh instead of multipoles.
-  std::uint64_t overflow_bytes = 0;   ///< Of cells that had no room in the solver's memory.
+  /// The points that the calls' first samples stand for, and the sum of their squared errors as
+  /// those samples estimate it, in units of the accuracy. That is before any call runs again.
+  std::uint64_t surveyed_points = 0, surveyed_squares = 0;
+  std::uint64_t missed_points = 0;   ///< In calls that ran again, since that error was too large.
+  std::uint64_t walked_points = 0;   ///< Left to the Reference, since no try was good enough.
+  std::uint64_t mesh_points = 0;     ///< Solved with a mesh instead of multipoles.
+  std::uint64_t overflow_bytes = 0;  ///< Of cells that had no room in the solver's memory.
 
   std::uint64_t interactions() const {
     return far_interactions + near_interactions + point_interactions + group_pairs;

@@ -69,8 +69,9 @@ void Simulation::advance(const Goal& goal, Stepping stepping) {
                        leapfrog_.next_step(goal).drift, life);
   }
   if (tree_->buckets.count() == 1) return advance_in_memory(goal, Stepping::global);
+  Rotation rotation{.turn = leapfrog_.state().step};
   for (int left = kStepsPerAdvance; left > 0 && !leapfrog_.has_reached(goal); --left) {
-    step(goal, left > 1, Stepping::global);
+    rotation = step(goal, left > 1, Stepping::global, rotation);
   }
   tree_->drop_migration();
 }
@@ -84,16 +85,18 @@ void Simulation::advance_individually(const Goal& goal) {
     return advance_in_memory(goal, Stepping::individual);
   }
   Effort effort;
+  Rotation rotation{.turn = leapfrog_.state().step};
   SplitSteps split(job_, *tree_, kept_.lightest, effort);
   while (effort.stored_steps < kStepsPerAdvance && !leapfrog_.has_reached(goal)) {
     kept_.forces += std::exchange(effort.forces, 0);
     const bool is_followed = effort.stored_steps + 1 < kStepsPerAdvance;
     if (kept_.expects_split == 0 && split.is_finished()) {
-      step(goal, is_followed, Stepping::individual);
+      rotation = step(goal, is_followed, Stepping::individual, rotation);
       effort.forces += tree_->layout.points;
       ++effort.stored_steps;
       continue;
     }
+    rotation.is_trusted = false;
     const Survey survey = split.survey(leapfrog_);
     note(survey.sums);
     const Leapfrog before = leapfrog_;
@@ -107,7 +110,8 @@ void Simulation::advance_individually(const Goal& goal) {
   kept_.forces += effort.forces;
 }
 
-void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
+Rotation Simulation::step(const Goal& goal, bool is_followed, Stepping stepping,
+                          const Rotation& rotation) {
   const Leapfrog::Step step = leapfrog_.next_step(goal);
   Leapfrog after = leapfrog_;
   after.pass(step);
@@ -116,7 +120,7 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
 
   const Motion motion = [&] {  // The solvers give their memory back before the rebuild.
     const Settings settings = leapfrog_.settings();
-    TreeForces solvers(job_, *tree_, settings);
+    TreeForces solvers(job_, *tree_, settings, rotation);
     const auto pull = [&](const Batch& batch, std::span<const ActivePoint> active,
                           std::span<Acceleration> into) {
       const std::span<const Force> forces = solvers.of(batch);
@@ -147,6 +151,7 @@ void Simulation::step(const Goal& goal, bool is_followed, Stepping stepping) {
     kept_.expects_split = would_split(leapfrog_, survey, tree_->space) ? 1 : 0;
   leapfrog_.pass(step, survey.sums);
   tree_ = rebuild(job_, motion);
+  return rotation_after(rotation, motion.results);
 }
 
 void Simulation::advance_in_memory(const Goal& goal, Stepping stepping) {

@@ -72,7 +72,8 @@ class Simulation {
 
   void choose_place();
   void advance_individually(const Goal& goal);
-  void step(const Goal& goal, bool is_followed, Stepping stepping);
+  /// Returns the rotation for the next step. None lasts beyond an `advance`, so none is saved.
+  Rotation step(const Goal& goal, bool is_followed, Stepping stepping, const Rotation& rotation);
   void advance_in_memory(const Goal& goal, Stepping stepping);
   void note(const Sums& sums);
   void report(const Totals& totals);

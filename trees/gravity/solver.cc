@@ -20,6 +20,14 @@ constexpr double kLargestAspect = 64;
 /// Fewer points of one kind are not worth a call of their own.
 constexpr std::uint64_t kLeastStretch = 1024;
 
+/// A step's sum of squared errors, in units of the accuracy, then fits in 63 bits.
+constexpr double kMostSquaredError = 1e6;
+
+/// How often the solver has met points that its estimates don't suit.
+std::uint64_t troubles_in(const Work& work) {
+  return work.repeated_points + work.wide_leaves + work.split_calls;
+}
+
 void validate_box(const Space& space, Kernel kernel, double softening) {
   const double longest = std::ranges::max(space.lengths());
   if (longest > kLargestAspect * space.shortest_length()) {
@@ -136,6 +144,11 @@ void validate(const Settings& settings, const Space& space) {
   }
 }
 
+Rotation rotation_after(const Rotation& last, double surveyed_points, double surveyed_squares) {
+  return {surveyed_squares < tuning::kTrustedShare * tuning::kTrustedShare * surveyed_points,
+          last.turn + 1};
+}
+
 std::size_t Solver::memory_bytes() { return CellCache::memory_bytes(); }
 
 Solver::Solver(TreeReader& tree, const Settings& settings, InstructionSet instructions,
@@ -176,7 +189,13 @@ Reference Solver::reference() {
           point_walker_for(instructions_)};
 }
 
-bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
+std::uint64_t Solver::calls_surveyed_by(std::uint64_t index) const {
+  const std::uint64_t period = rotation_.is_trusted ? tuning::rotation_period_for(tree_points_) : 1;
+  return (index / tuning::kPointsPerTurn + rotation_.turn) % period == 0 ? period : 0;
+}
+
+/// The first sample stands for so many `calls` in the Work.
+bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces, std::uint64_t calls) {
   Reference right = reference();
   std::uint64_t more = std::max({tuning::kLeastSample, forces.size() / tuning::kPointsPerSample,
                                  tuning::kWholeSample * forces.size() / tree_points_});
@@ -190,6 +209,9 @@ bool Solver::is_accurate(const auto& body_at, std::span<const Force> forces) {
     sample.insert(sample.end(), added.begin(), added.end());
     more = sample.size();
     const double error = std::sqrt(errors / sample.size());
+    const std::uint64_t points = std::exchange(calls, 0) * forces.size();
+    work_.surveyed_points += points;
+    work_.surveyed_squares += std::llround(points * std::min(error * error, kMostSquaredError));
     if (error <= passing_share) return true;
     if (sample.size() > added.size() && error > tuning::kFailingShare) break;
   }
@@ -213,10 +235,18 @@ void Solver::mend_mesh(const auto& body_at, std::span<Force> forces) {
   work_.weak_points += places.size();
 }
 
-void Solver::meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces) {
-  for (const float share : tuning::kTries) {
-    solve(share);
-    if (is_accurate(body_at, forces)) return;
+void Solver::meet_accuracy(const auto& solve, float share, const auto& body_at,
+                           std::span<Force> forces) {
+  const std::uint64_t troubles = troubles_in(work_);
+  for (const float finer : tuning::kTries) {
+    solve(share * finer);
+    std::uint64_t calls = 0;
+    if (finer == tuning::kTries[0]) {
+      const bool is_plain = share == 1 && troubles_in(work_) == troubles;
+      calls = is_plain ? calls_surveyed_by(body_at(0).index) : 1;
+      if (calls == 0) return;
+    }
+    if (is_accurate(body_at, forces, calls)) return;
     work_.missed_points += forces.size();
   }
   std::vector<std::size_t> all(forces.size());
@@ -295,11 +325,10 @@ void Solver::evaluate(Range points, std::span<Force> forces) {
   const float for_repeats =
       share_for_repeats(tree_.read_sources(leaf_holding(tree_, points.begin + points.size() / 2)));
   const auto solve = [&](float share) {
-    share *= for_repeats;
     if (kinds_.count() == 1) return kernels_->evaluate(points, 0, share, forces, work_);
     evaluate_stretches(points, share, forces);
   };
-  meet_accuracy(solve, body_at, forces);
+  meet_accuracy(solve, for_repeats, body_at, forces);
   require_storable(body_at, forces);
 }
 
@@ -321,11 +350,10 @@ void Solver::evaluate_scattered(const Targets& targets, std::span<Force> forces)
   const float for_repeats =
       share_for_repeats(targets.points.first(std::min<std::size_t>(forces.size(), kLeafPoints)));
   const auto solve = [&](float share) {
-    share *= for_repeats;
     if (kinds_.count() == 1) return kernels_->evaluate(targets, 0, share, forces, work_);
     evaluate_by_kind(targets.points, index_of, share, forces);
   };
-  meet_accuracy(solve, body_at, forces);
+  meet_accuracy(solve, for_repeats, body_at, forces);
   require_storable(body_at, forces);
 }
 

@@ -13,6 +13,9 @@ namespace epocharray::trees::gravity {
 /// Throws UsageError if the solver can't work with these.
 void validate(const Settings& settings, const Space& space = {});
 
+/// The rotation for the next step, from the sums of those two counts of Work over all of this one.
+Rotation rotation_after(const Rotation& last, double surveyed_points, double surveyed_squares);
+
 struct Mesh;
 class MeshSolver;
 class Reference;
@@ -41,6 +44,8 @@ class Solver {
   /// outlive the solver. Null means that it uses no mesh.
   void set_mesh(const Mesh* mesh);
 
+  void set_rotation(const Rotation& rotation) { rotation_ = rotation; }
+
   /// The forces on some consecutive points. Calls are cheapest with 10,000 to 50,000 points each,
   /// and when each one continues where the last one ended. If the reader throws, the solver can
   /// still be used.
@@ -63,10 +68,13 @@ class Solver {
   /// tree.
   void evaluate_stretches(Range points, float share, std::span<Force> forces);
   /// Calls solve(a factor on the tolerance), which fills `forces`, until their error is small
-  /// enough. body_at(a place of `forces`) gives the Reference::Body.
-  void meet_accuracy(const auto& solve, const auto& body_at, std::span<Force> forces);
+  /// enough. body_at(a place of `forces`) gives the Reference::Body. The factor is at most `share`.
+  void meet_accuracy(const auto& solve, float share, const auto& body_at, std::span<Force> forces);
+  /// For how many calls the sample of the one that begins at that point stands, or 0 if it has
+  /// none.
+  std::uint64_t calls_surveyed_by(std::uint64_t index) const;
   void require_storable(const auto& body_at, std::span<const Force> forces);
-  bool is_accurate(const auto& body_at, std::span<const Force> forces);
+  bool is_accurate(const auto& body_at, std::span<const Force> forces, std::uint64_t calls);
   /// Redoes the neutral points of the mesh's last call.
   void mend_mesh(const auto& body_at, std::span<Force> forces);
   Reference reference();
@@ -80,6 +88,7 @@ class Solver {
   std::uint64_t tree_points_;
   std::unique_ptr<std::byte[]> own_memory_;
   std::unique_ptr<Kernels> kernels_;
+  Rotation rotation_;
   bool has_chosen_mesh_ = false;
   std::shared_ptr<const Mesh> own_mesh_;
   std::unique_ptr<MeshSolver> mesh_solver_;

@@ -58,6 +58,9 @@ std::uint64_t bytes_to_reserve(const Job& job, double usual_share, std::uint64_t
   return std::min<std::uint64_t>(bytes, kMostReservedShare * cache_bytes);
 }
 
+constexpr char kSurveyedPoints[] = "gravity.surveyed points";
+constexpr char kSurveyedSquares[] = "gravity.surveyed squares";
+
 Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, batch.nodes}; }
 
 }  // namespace
@@ -75,8 +78,9 @@ struct TreeForces::PerThread {
   std::vector<Force> forces;
 };
 
-TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings)
-    : job_(job), tree_(tree), settings_(settings), threads_(job.threads()) {
+TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings,
+                       const Rotation& rotation)
+    : job_(job), tree_(tree), settings_(settings), rotation_(rotation), threads_(job.threads()) {
   validate(settings, tree.space);
   mesh_ = std::make_unique<JobMesh>(job, tree, settings);
   const std::uint64_t call_bytes = bytes_per_call(tree.space, settings.accuracy);
@@ -138,6 +142,7 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
     std::byte* lent = scratch_ ? scratch_->get<std::byte>(solver_bytes_).data() : nullptr;
     auto made = std::make_unique<PerThread>(tree_, settings_, lent, solver_bytes_);
     made->solver.set_mesh(shared_mesh);
+    made->solver.set_rotation(rotation_);
     mine = std::move(made);
   }
   const absl::Cleanup release = [&] { mine->reader.release(); };
@@ -147,12 +152,21 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
     if (const Batch* next = batch.upcoming_scattered)
       mine->solver.expect_scattered(targets_of(*next));
   });
+  const Work before = mine->solver.work();
   if (batch.indices.empty()) {
     mine->solver.evaluate({batch.first, batch.first + batch.points.size()}, mine->forces);
   } else {
     mine->solver.evaluate_scattered(targets_of(batch), mine->forces);
   }
+  const Work& after = mine->solver.work();
+  batch.phase.sum(kSurveyedPoints, after.surveyed_points - before.surveyed_points);
+  batch.phase.sum(kSurveyedSquares, after.surveyed_squares - before.surveyed_squares);
   return mine->forces;
+}
+
+Rotation rotation_after(const Rotation& last, const PassResults& sweeps) {
+  return rotation_after(last, sweeps.integer(kSurveyedPoints, Reduce::sum),
+                        sweeps.integer(kSurveyedSquares, Reduce::sum));
 }
 
 }  // namespace epocharray::trees::gravity

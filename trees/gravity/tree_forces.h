@@ -15,7 +15,7 @@ class TreeForces {
  public:
   /// Collective: in a periodic box it may run the passes that make a mesh. `tree` has
   /// MultipoleSummarizer's shape. It must not change while `of` is used.
-  TreeForces(Job& job, const Tree& tree, const Settings& settings);
+  TreeForces(Job& job, const Tree& tree, const Settings& settings, const Rotation& rotation = {});
   ~TreeForces();
 
   /// The force on each of the batch's points, valid until this thread's next call.
@@ -31,6 +31,7 @@ class TreeForces {
   Job& job_;
   const Tree& tree_;
   Settings settings_;
+  Rotation rotation_;
   std::unique_ptr<JobMesh> mesh_;
   std::uint64_t solver_bytes_ = 0;
   std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
@@ -39,5 +40,8 @@ class TreeForces {
   std::shared_ptr<void> thread_limit_;
   std::vector<std::unique_ptr<PerThread>> threads_;
 };
+
+/// The rotation for the step after one whose sweeps used TreeForces with the `last` rotation.
+Rotation rotation_after(const Rotation& last, const PassResults& sweeps);
 
 }  // namespace epocharray::trees::gravity

@@ -147,6 +147,14 @@ inline constexpr std::uint64_t kWholeSample = 192;
 inline constexpr double kPassingShares[] = {0.65, 0.7, 0.8, 0.85};
 /// From the second size on, an error of this many times the accuracy needs no more evidence.
 inline constexpr double kFailingShare = 2;
+/// Calls take turns at measuring while a step's pooled error is below this share of the accuracy.
+/// That is before any call has run again, and includes the walks' own error.
+inline constexpr double kTrustedShare = 0.7;
+/// Then one stretch of kPointsPerTurn in so many is measured, which leaves at least kWholeSample.
+inline std::uint64_t rotation_period_for(std::uint64_t points) {
+  return std::clamp<std::uint64_t>(points / (kPointsPerSample * kWholeSample), 1, 8);
+}
+inline constexpr std::uint64_t kPointsPerTurn = 1 << 14;
 /// Factors on the tolerance, for the tries of a call. After the last, every point gets a walk.
 inline constexpr float kTries[] = {1, 1.0f / 8, 1.0f / 64};
 /// Near a lump of mass, a mesh errs by a share of the lump's pull. A point is redone if that pull

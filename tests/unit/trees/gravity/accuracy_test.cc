@@ -8,6 +8,7 @@
 #include "trees/gravity/direct.h"
 #include "trees/gravity/ewald.h"
 #include "trees/gravity/reference.h"
+#include "trees/gravity/tuning.h"
 
 namespace epocharray::trees::gravity {
 namespace {
@@ -136,6 +137,29 @@ TEST(Accuracy, OneWalkMeasuresTheErrorOfASample) {
       EXPECT_LT(std::sqrt(mean), 1.01 * std::hypot(error, 0.35));
     }
   }
+}
+
+TEST(Accuracy, CallsTakeTurnsAtMeasuringOnlyAfterAStepThatWasWellWithinIt) {
+  constexpr std::uint64_t kCall = tuning::kPointsPerTurn, kCalls = 17;
+  MemoryTree tree(generated(Distribution::uniform, kCall * kCalls), tree_shape());
+  std::vector<Force> forces(kCall);
+  std::vector<int> samples(kCalls);
+  const auto step = [&](const Rotation& rotation) {
+    Solver solver(tree, {});
+    solver.set_rotation(rotation);
+    for (std::uint64_t call = 0; call < kCalls; ++call) {
+      const std::uint64_t before = solver.work().measured_points;
+      solver.evaluate({call * kCall, (call + 1) * kCall}, forces);
+      samples[call] += solver.work().measured_points > before;
+    }
+    EXPECT_NEAR(solver.work().surveyed_points, kCall * kCalls, kCall);
+    return rotation_after(rotation, solver.work().surveyed_points, solver.work().surveyed_squares);
+  };
+  const Rotation second = step({});
+  EXPECT_EQ(samples, std::vector(kCalls, 1));
+  EXPECT_TRUE(step(step(second)).is_trusted);
+  EXPECT_EQ(samples, std::vector(kCalls, 2));  // So many points have a period of two.
+  EXPECT_FALSE(rotation_after(second, 0, 0).is_trusted);
 }
 
 TEST(Accuracy, LightBodiesAroundACompactClump) {
@@ -614,6 +638,13 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_Many, Balanced, balanced_seeds(3000));
 using Mixture = testing::TestWithParam<int>;
 TEST_P(Mixture, MeetsItsAccuracy) {
   EXPECT_LT(solve(mixture(GetParam()), GetParam() % 5 == 0).error, 1);
+}
+
+/// Its second tries meet the accuracy, but the next step can't do without them.
+TEST(Accuracy, AStepThatNeededItsSamplesIsNotTrusted) {
+  const Work work = solve(mixture(1852)).work;
+  EXPECT_GT(work.missed_points, 0);
+  EXPECT_FALSE(rotation_after({}, work.surveyed_points, work.surveyed_squares).is_trusted);
 }
 
 // Each of these missed its accuracy without one part of the error control.

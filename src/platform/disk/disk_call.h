@@ -1,6 +1,7 @@
 // One system call's worth of disk work, and the two ways of getting it done.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <sys/uio.h>
 
 #include <chrono>
@@ -20,20 +21,23 @@ namespace epocharray {
 /// Plain data that is safe to hand between threads. The caller keeps the memory of the buffers
 /// alive.
 struct DiskCall {
+  static constexpr size_t kUsualPieces = 8;
+
   DiskRequest::Kind kind{};
   int descriptor = -1;
   bool is_direct = true;  ///< If not, its pages are dropped from the page cache afterwards.
   bool is_for_blocks = false;
   uint64_t offset = 0;
   uint64_t bytes = 0;
-  std::vector<iovec> pieces;  ///< Of a read or write: what the disk is handed.
+  absl::InlinedVector<iovec, kUsualPieces>
+      pieces;  ///< Of a read or write: what the disk is handed.
   /// Bytes that are copied to or from a bounce buffer, which takes their place among the pieces.
   /// ContiguousArea says why.
   struct Bounce {
     std::span<std::byte> bytes;
     std::byte* buffer;
   };
-  std::vector<Bounce> bounces;
+  absl::InlinedVector<Bounce, kUsualPieces> bounces;
   /// If set, the engine runs this function in place of a system call, and the fields above are not
   /// used. It serves, for example, to open the files.
   std::function<std::error_code()> other_work;
@@ -45,6 +49,8 @@ struct DiskCall {
   std::span<const iovec> begin_transfer() const;
   void end_transfer() const;
 };
+
+using DiskCalls = absl::InlinedVector<DiskCall*, 16>;
 
 /// Performs the call on this thread, and returns when it is complete.
 void perform_blocking(DiskCall& call);

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/ids.h"
 #include "base/set_aside.h"
 #include "io/huge_pages.h"
 #include "platform/disk/contiguous_area.h"
@@ -31,10 +32,14 @@ constexpr size_t kMergeWindow = 64;
 /// The worker counts as reading for this long after a read.
 constexpr Duration kReadingTime = 200ms;
 
+struct MergedCall;
+using MergedCalls = std::list<MergedCall, RecyclingAllocator<MergedCall>>;
+
 /// A call, with the requests that were merged into it. It is made and destroyed on the loop.
 struct MergedCall : DiskCall {
-  std::vector<std::pair<DiskRequest, Done>> requests;
-  std::list<MergedCall>::iterator position;
+  using Request = std::pair<DiskRequest, Done>;
+  std::vector<Request, RecyclingAllocator<Request>> requests;
+  MergedCalls::iterator position;
   std::span<std::byte> bounce_buffer;  ///< For all of its bounces.
   ContiguousArea* area = nullptr;      ///< Of that buffer.
   bool is_foreign = false;             ///< A read of another worker's file.
@@ -296,6 +301,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   static void append(MergedCall& call, DiskRequest&& request, Done&& done) {
     if (request.buffer) call.pieces.push_back({request.buffer.data(), request.buffer.size()});
     call.bytes += request.buffer.size();
+    if (call.requests.size() == 1) call.requests.reserve(DiskCall::kUsualPieces);
     call.requests.emplace_back(std::move(request), std::move(done));
   }
 
@@ -305,10 +311,9 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     std::unique_lock lock(mutex_);
     if (is_closed_) return;
     if (finished.empty()) is_poll_posted_ = false;
-    std::vector<MergedCall*> ended;
-    for (DiskCall* each : finished) {
-      auto* const call = static_cast<MergedCall*>(each);
-      if (retire(channel, *call)) ended.push_back(call);
+    DiskCalls ended;
+    for (DiskCall* call : finished) {
+      if (retire(channel, *static_cast<MergedCall*>(call))) ended.push_back(call);
     }
     const Batch batch = take_waiting(channel);
     lock.unlock();
@@ -318,15 +323,15 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
     if (ended.empty()) return;
     loop_.dispatch([self = shared_from_this(), ended = std::move(ended)] {
-      for (MergedCall* call : ended) {
-        if (!self->is_closed_) self->report(*call);
+      for (DiskCall* call : ended) {
+        if (!self->is_closed_) self->report(*static_cast<MergedCall*>(call));
       }
     });
   }
 
   struct Batch {
-    std::vector<DiskCall*> for_uring;
-    std::vector<DiskCall*> for_threads;
+    DiskCalls for_uring;
+    DiskCalls for_threads;
     std::optional<size_t> next_channel;  ///< Takes the calls that don't fit in this channel.
   };
 
@@ -381,7 +386,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   static bool give_bounce_buffer(Queue& queue) {
     MergedCall& call = *queue.waiting.front();
     if (queue.areas.empty() || !call.is_direct || call.area != nullptr) return true;
-    std::vector<iovec*> scattered;
+    absl::InlinedVector<iovec*, kExtentBlocks> scattered;
     size_t bytes = 0;
     for (iovec& piece : call.pieces) {
       if (HugePages::contain(bytes_of(piece))) continue;
@@ -442,7 +447,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   RealLoop& loop_;
   const FileDiskOptions options_;
   std::unique_ptr<DataFolder> folder_;
-  std::list<MergedCall> calls_;
+  MergedCalls calls_;
   std::shared_ptr<Scheduler> never_freed_;
 
   std::mutex mutex_;  // For what follows, and for the calls that are waiting.

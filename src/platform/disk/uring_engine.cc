@@ -71,8 +71,8 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
   }
 
   /// These two need the lock.
-  std::vector<DiskCall*> reap() {
-    std::vector<DiskCall*> done;
+  DiskCalls reap() {
+    DiskCalls done;
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; --under_way_) {
       DiskCall* call = done.emplace_back(static_cast<DiskCall*>(io_uring_cqe_get_data(entry)));
       call->error = error_of(*call, entry->res);
@@ -88,7 +88,7 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
       std::unique_lock lock(self->mutex_);
       if (self->stopped_) return;
       self->is_awaiting_ = false;
-      const std::vector<DiskCall*> done = self->reap();
+      const DiskCalls done = self->reap();
       self->await_completions();
       lock.unlock();
       if (!done.empty()) self->finished_(done);

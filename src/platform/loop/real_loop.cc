@@ -1,5 +1,6 @@
 #include "platform/loop/real_loop.h"
 
+#include <absl/container/inlined_vector.h>
 #include <pthread.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -129,6 +130,7 @@ class SharedWorkQueue {
   /// Fills `into` up to one round's worth.
   void take(std::vector<Work>& into) {
     if (empty() || into.size() >= kWorkPerRound) return;
+    into.reserve(kWorkPerRound);
     const std::lock_guard lock(mutex_);
     const auto take_from = [&into](std::deque<Work>& queue, size_t most) {
       for (; most > 0 && into.size() < kWorkPerRound && !queue.empty(); --most, queue.pop_front()) {
@@ -155,6 +157,7 @@ std::span<SharedWorkQueue::Work> fill_round(std::vector<SharedWorkQueue::Work>& 
                                             std::span<SharedWorkQueue::Work> work,
                                             size_t most = kWorkPerRound) {
   const size_t count = std::min({most, work.size(), kWorkPerRound - into.size()});
+  if (count > 0) into.reserve(kWorkPerRound);
   std::ranges::move(work.first(count), std::back_inserter(into));
   return work.subspan(count);
 }
@@ -357,8 +360,9 @@ void RealLoop::unlock(WorkList* share) {
   }
   finish_turn();
   if (!calls_.empty() || !long_calls_.empty() || !bulk_work_.empty()) share_out_work(share);
-  std::vector<std::function<void()>> actions;
-  if (!after_unlock_.empty()) actions.swap(after_unlock_);
+  const absl::InlinedVector<std::function<void()>, 4> actions(
+      std::make_move_iterator(after_unlock_.begin()), std::make_move_iterator(after_unlock_.end()));
+  after_unlock_.clear();
   Recycler::use(nullptr);
   lock_.unlock();
   for (const auto& action : actions) action();

@@ -31,6 +31,7 @@ Tag head_tag_of(const WireHeader& header, const Packet& packet, const FrameSigne
   return signer.head_tag(position, fields, std::as_bytes(std::span(packet.head)));
 }
 
+constexpr size_t kUsualRunFrames = 8;
 constexpr const char* kBadTag = "a message was damaged or forged on its way";
 
 }  // namespace
@@ -145,6 +146,7 @@ void FrameReader::finish_head() {
     error_ = kBadTag;
     return;
   }
+  if (wire.continues_run != 0) frames_.reserve(kUsualRunFrames);
   frames_.push_back({{header_, std::move(packet)}, wire.payload_tag, position_++});
   if (header_.payload_bytes == 0) placed_ = filled_ = frames_.size();
   part_ = header_.payload_bytes == 0 || wire.continues_run != 0 ? Part::header : Part::payload;

@@ -250,10 +250,11 @@ Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer in
   count(Counter::disk_bytes_read, request.buffer.size());
   const std::error_code error = co_await slots_.read(slot, request, tries);
   bool is_intact = false;
-  OffLoop verifying(loop_, slot.bytes, [&] {
+  const auto verify = [&] {
     is_intact = !error && checksum(into.span().first(slot.bytes)) == location.checksum &&
                 (form == Form::encoded || expand(into.span(), slot.bytes));
-  });
+  };
+  OffLoop verifying(loop_, slot.bytes, std::cref(verify));  // A copy would be allocated.
   co_await verifying.done();
   if (!is_intact) read_back_.start_test();
   co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location.checksum,
@@ -285,9 +286,10 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
   const std::optional<Location> old = locate(contents_.held, block);
   const bool is_indexed = page_index_.has_room_for_written() || (old && page_index_.find(*old));
   std::optional<PageSums> sums;
-  OffLoop summing(loop_, is_indexed ? slot.bytes : 0, [&, block_bytes = contents_.block_bytes] {
+  const auto sum = [&, block_bytes = contents_.block_bytes] {
     if (is_indexed) sums.emplace(encoded.span(), block_bytes);
-  });
+  };
+  OffLoop summing(loop_, is_indexed ? slot.bytes : 0, std::cref(sum));
   co_await write_encoded(slot, encoded);
   co_await summing.done();
   if (attempt != attempt_) co_return;

@@ -82,7 +82,7 @@ class WatchedDisk {
   Duration hang_timeout_;
   Counters* counters_;
   DiskMeter meter_{loop_};
-  std::list<std::shared_ptr<Operation>> under_way_;
+  std::list<std::shared_ptr<Operation>, RecyclingAllocator<std::shared_ptr<Operation>>> under_way_;
   std::shared_ptr<void> alive_ = std::make_shared<char>();
   /// A lower bound on each file's length. `examine` compares `truncations_` before and after, to
   /// learn whether one of this store's own truncations overlapped it.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <future>
 #include <thread>
 
@@ -213,14 +214,25 @@ Duration LongLoop::poll_period() const {
   return settings_.save_interval.count() > 0 ? Duration(settings_.save_interval) : usual_period();
 }
 
+/// A link that is idle gets its weight back, whether it has recovered or not. An item would show,
+/// but takes too long for that late in the loop.
+Weights::Machine LongLoop::recall_slow_link(Weights::Machine own) {
+  had_slow_link_ |= own.has_slow_link && own.weight < kSlowWeight;
+  if (!had_slow_link_ || own.is_light()) return own;
+  return {.weight = std::nextafter(2 * kSlowWeight, 0.0F), .has_slow_link = true};
+}
+
 void LongLoop::look_ahead(uint64_t items_waiting) {
   const double threads = 1.0 * client_.rank_info().size * client_.loop_threads();
   const Outlook outlook = client_.runtime().enter([&](Worker& worker) {
     WorkQueue* const work = worker.attempt() != nullptr ? &worker.attempt()->work() : nullptr;
-    const Weights::Machine own = work != nullptr ? work->own_weight() : Weights::Machine();
-    const Outlook found(last_poll_.own_times, last_poll_.all_pace, own,
-                        double(items_waiting) / threads,
-                        std::chrono::duration<double>(poll_period()).count());
+    const Outlook found(
+        {.own = last_poll_.own_times,
+         .all = last_poll_.all_pace,
+         .machine = recall_slow_link(work ? work->own_weight() : Weights::Machine()),
+         .rounds_left = double(items_waiting) / threads,
+         .poll_period_s = std::chrono::duration<double>(poll_period()).count(),
+         .is_cpu_bound = items_.is_cpu_bound});
     if (work != nullptr) work->set_behind(found.is_behind());
     return found;
   });

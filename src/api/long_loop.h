@@ -54,6 +54,7 @@ class LongLoop {
   bool needs_room() const { return has_begun_item_ && quota_left_ <= quota_ / 2; }
   Duration usual_period() const;
   Duration poll_period() const;
+  Weights::Machine recall_slow_link(Weights::Machine own);
   void look_ahead(uint64_t items_waiting);
   void wait_until_save_is_due();
   bool is_ready() const;
@@ -100,6 +101,7 @@ class LongLoop {
   std::atomic<bool> is_behind_ = false;
   std::atomic<bool> has_other_machines_ = false;  // Otherwise items are not timed.
   ItemClocks clocks_;
+  bool had_slow_link_ = false;  // In this loop.
   std::chrono::duration<double> usual_item_time_{};
   Duration poll_time_{};          // How long polls have lately taken, at most.
   std::mutex handed_back_mutex_;  // Needless while no thread holds the gate.

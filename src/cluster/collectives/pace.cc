@@ -30,6 +30,14 @@ double slowdown_by_weight(Weights::Machine machine) {
                   kMostSlowdown);
 }
 
+/// An item may begin by reading, which takes no CPU time. So the less the weight shows, the longer
+/// an item must have run before it is handed back.
+double rounds_to_be_overdue(Weights::Machine machine) {
+  constexpr double kIfSuspect = 2, kIfSound = 8;
+  if (machine.is_light() && !machine.has_slow_disk) return 0;
+  return machine.weight < 1 ? kIfSuspect : kIfSound;
+}
+
 }  // namespace
 
 void combine(wire::Pace& into, const wire::Pace& other) {
@@ -39,17 +47,24 @@ void combine(wire::Pace& into, const wire::Pace& other) {
   into.set_finished_s(into.finished_s() + other.finished_s());
 }
 
-Outlook::Outlook(ItemTimes own, const wire::Pace& all, Weights::Machine machine, double rounds_left,
-                 double poll_period_s)
-    : usual_item_s_(ratio(all.finished_s(), static_cast<double>(all.finished_items()))),
-      usual_pace_(ratio(all.cpu_s(), all.wall_s())),
-      slowdown_(slowdown_by_weight(machine)),
-      rounds_left_(std::max(0.0, rounds_left - ratio(poll_period_s, usual_item_s_))),
-      has_low_weight_(machine.is_light() && !machine.has_slow_disk) {
+/// Items that mostly wait may be waiting for another machine, as a thief's do. So their pace counts
+/// only if the weight bears it out, or if they stand still.
+Outlook::Outlook(const Facts& facts)
+    : usual_item_s_(ratio(facts.all.finished_s(), static_cast<double>(facts.all.finished_items()))),
+      usual_pace_(ratio(facts.all.cpu_s(), facts.all.wall_s())),
+      slowdown_(slowdown_by_weight(facts.machine)),
+      rounds_left_(std::max(0.0, facts.rounds_left - ratio(facts.poll_period_s, usual_item_s_))),
+      rounds_to_be_overdue_(rounds_to_be_overdue(facts.machine)) {
   if (usual_pace_ < kLeastTellingPace) return;
-  const double wall_s = std::max(own.wall_s, kTellingSeconds);
-  const double usual_s = own.cpu_s / usual_pace_ + (wall_s - own.wall_s) / slowdown_;
-  slowdown_ = wall_s / std::max(usual_s, wall_s / kMostSlowdown);
+  const double wall_s = std::max(facts.own.wall_s, kTellingSeconds);
+  const double usual_s = facts.own.cpu_s / usual_pace_ + (wall_s - facts.own.wall_s) / slowdown_;
+  if (usual_s * kMostSlowdown <= wall_s) {
+    slowdown_ = kMostSlowdown;
+  } else if (facts.machine.weight < 1) {
+    slowdown_ = wall_s / usual_s;
+  } else if (facts.is_cpu_bound) {
+    slowdown_ = std::min(wall_s / usual_s, double{kToleratedCallSlowdown});
+  }
 }
 
 /// The others' last items end one round after their queues are empty.
@@ -57,10 +72,8 @@ bool Outlook::is_behind() const {
   return slowdown_ > kToleratedSlowdown && rounds_left_ < kCaution * (slowdown_ - 1);
 }
 
-/// An item may begin by reading, which takes no CPU time. So it must be overdue, unless the weight
-/// bears the slowdown out.
 bool Outlook::should_hand_back(ItemTimes item) const {
-  if (usual_item_s_ == 0 || (item.wall_s < usual_item_s_ && !has_low_weight_)) return false;
+  if (usual_item_s_ == 0 || item.wall_s < rounds_to_be_overdue_ * usual_item_s_) return false;
   const double part_done =
       usual_pace_ < kLeastTellingPace ? 0 : item.cpu_s / (usual_pace_ * usual_item_s_);
   return std::max(1 - part_done, kLeastPartLeft) * slowdown_ > rounds_left_ + kRoundsToStartAgain;

@@ -20,10 +20,16 @@ struct ItemTimes {
 /// One worker's conclusions from a poll, which hold until the next one.
 class Outlook {
  public:
-  /// `own` is of this worker's latest items. It and `all` are empty before the first poll.
-  /// `rounds_left` is how many items wait for each of the job's threads.
-  Outlook(ItemTimes own, const wire::Pace& all, Weights::Machine machine, double rounds_left,
-          double poll_period_s);
+  struct Facts {
+    ItemTimes
+        own;  ///< Of this worker's latest items. It and `all` are empty before the first poll.
+    wire::Pace all;
+    Weights::Machine machine;
+    double rounds_left = 0;  ///< How many items wait for each of the job's threads.
+    double poll_period_s = 0;
+    bool is_cpu_bound = false;  ///< As in Items.
+  };
+  explicit Outlook(const Facts& facts);
 
   /// The mean time of the loop's items, or 0 until one has ended.
   double usual_item_s() const { return usual_item_s_; }
@@ -40,7 +46,7 @@ class Outlook {
   double usual_pace_;
   double slowdown_;
   double rounds_left_;  // At the next poll.
-  bool has_low_weight_;
+  double rounds_to_be_overdue_;
 };
 
 }  // namespace epocharray

@@ -88,8 +88,11 @@ class Passes {
 };
 
 void compare_with_equal_machines(int machines) {
-  Passes equal(machines, 5), changing(machines, 5);
-  const double equal_s = equal.run(false), changing_s = changing.run(true);
+  Passes equal(machines, 5);
+  const double equal_s = equal.run(false);
+  equal.script.reset();
+  Passes changing(machines, 5);
+  const double changing_s = changing.run(true);
   std::printf("%d machines: %.1f s if equal, and %.1f s if not\n", machines, equal_s, changing_s);
   EXPECT_EQ(equal.counts["machines_found_slow"], 0);
   EXPECT_GT(changing.counts["machines_found_slow"], machines / 11);
@@ -100,7 +103,7 @@ void compare_with_equal_machines(int machines) {
 
 TEST(Weights, MachinesOfChangingSpeedAmong44CostLittle) { compare_with_equal_machines(44); }
 
-// Too long for the suite. Run it with --gtest_also_run_disabled_tests.
+// Too long for the suite, with ten minutes and 20 GB. tests/README.md says how to run it.
 TEST(Weights, DISABLED_MachinesOfChangingSpeedAmong400CostLittle) {
   compare_with_equal_machines(400);
 }

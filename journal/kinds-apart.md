@@ -19,8 +19,6 @@ Ten steps with `--dt` on one core of a busy host, CPU seconds of the whole comma
 | In memory | 2.1, 2.0 | 2.1, 1.8 |
 | In the store | 3.5, 4.2 | 2.5, 2.8 |
 
-QUIET
-
 With the subtrees but without reading in place, filtering was still 7% of the time, mostly for the sample's walks.
 
 **What is left.** In the store the mark of 1.2 is missed, since its leaves stay mixed. The cure is to cut by kind first within a bucket. That changes the order of a bucket's points,

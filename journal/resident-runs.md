@@ -10,7 +10,7 @@ A box of 96^3 wrote 93 GB for 46 MB of particles, since every step rewrote the t
 |---|---|---|---|
 | Every worker holds all bodies, and they exchange forces | Uses all hosts | Workers exchange only through commits, so 16 bytes a body reach the disks in each step: a fifth at best | Not built |
 | Arrays that are never written to disk | The passes stay as they are | A new promise in the protocol | Not built |
-| One worker takes the steps, on its machine's threads | No syncs. It is the code of the substeps. | One cache and one machine; the tree is built on one thread | **Built** |
+| One worker takes the steps, on its host's threads | No syncs. It is the code of the substeps. | One cache and one host; the tree is built on one thread | **Built** |
 
 ## How it works
 
@@ -27,11 +27,8 @@ The default cache of 128 MiB a thread would hold only 100,000 bodies or so, so `
 The box of 64^3 writes 0.24 GB where it wrote 9.9, with one copy. Its individual steps alone would have saved about three quarters. A worker had 186 MB.
 Killed workers and a killed job, seven in two runs of a box of 32^3, changed no byte of four outputs. Nine runs that 0.3.0 had stopped at various times were resumed, and ended close to the unbroken ones.
 
-QUIET
-
 ## What is left
 
 - The tree, its clumps and the copies of the points are made on one thread, about a third of a step in open space.
-- With pretend machines, only one machine's threads work. The library does not tell a program which workers share its host, nor its `--save-interval`, which these runs therefore ignore.
 - A run that fits in all caches together, but not in one, still saves every long step.
 - 400 bytes a body are reserved, and about 270 were used.

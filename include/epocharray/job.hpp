@@ -257,6 +257,8 @@ struct InputRecipe {
 void derive_in_phases(Job& job, const Recipe& recipe, const std::function<void()>& make_all,
                       const std::optional<InputRecipe>& input = std::nullopt);
 bool has_several_hosts(const Job& job);
+/// What `--save-interval` has given, or 0.
+std::uint64_t save_interval_ms(const Job& job);
 }  // namespace detail
 
 /// One worker's membership of a job. A process has one, which a child that it forks can't use.
@@ -541,6 +543,7 @@ class Job : public Accumulating {
   friend void detail::derive_in_phases(Job&, const Recipe&, const std::function<void()>&,
                                        const std::optional<detail::InputRecipe>&);
   friend bool detail::has_several_hosts(const Job&);
+  friend std::uint64_t detail::save_interval_ms(const Job&);
   explicit Job(std::unique_ptr<detail::Client> client);
   std::unique_ptr<detail::Client> owned_;
   int exceptions_at_join_;

@@ -164,6 +164,10 @@ std::shared_ptr<void> Job::limit_threads(int most) {
 }
 
 uint64_t Job::block_bytes() const { return client_->block_bytes(); }
+uint64_t detail::save_interval_ms(const Job& job) {
+  return job.client_->runtime().settings().save_interval.count();
+}
+
 uint64_t Job::cache_bytes() const { return client_->runtime().settings().cache_bytes; }
 uint64_t Job::pinnable_bytes() const { return client_->pinnable_bytes(); }
 

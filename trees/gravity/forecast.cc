@@ -13,9 +13,9 @@ namespace {
 constexpr double kMemory = 0.5;
 /// As haloes form, the work for each factor e of expansion grows with this power of the scale
 /// factor, until today. It grows by these multiples of the steps that two touching bodies need.
-/// All three were fitted to boxes of cold dark matter (journal/time-left.md).
+/// All three were fitted to the times of boxes of cold dark matter (journal/time-left.md).
 constexpr double kPowerOfGrowth = 0.7;
-constexpr double kGlobalGrowth = 3, kIndividualGrowth = 1.3;
+constexpr double kGlobalGrowth = 3.5, kIndividualGrowth = 2;
 
 }  // namespace
 

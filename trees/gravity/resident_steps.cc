@@ -59,8 +59,9 @@ std::optional<bool> agree_on_residence(Job& job, const Layout& layout) {
 ResidentSteps take_resident_steps(Job& job, const std::optional<Tree>& tree, const PointSet& bodies,
                                   const Leapfrog& leapfrog, const Goal& goal, Stepping stepping,
                                   Clock::duration so_far) {
+  const std::chrono::milliseconds given(epocharray::detail::save_interval_ms(job));
   const Clock::duration interval =
-      std::clamp(so_far / kRunOverInterval, kLeastInterval, kMostInterval);
+      given > 0ms ? given : std::clamp(so_far / kRunOverInterval, kLeastInterval, kMostInterval);
   const auto work = [&](Phase& phase, MemorySteps& steps) {
     const Clock::time_point due = Clock::now() + interval;
     std::vector<Point> points(bodies.points.size());

@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include "dataflow/passes/workers.h"
+
 namespace epocharray::trees::gravity {
 namespace {
 
@@ -22,7 +24,9 @@ constexpr std::uint64_t kAmpleThreads = 8;
 constexpr double kShareOfCache = 0.75;
 
 std::uint64_t host_threads(const Job& job) {
-  return job.threads() * job.ranks_on(job.machine()).size();
+  return job.threads() * (epocharray::detail::has_several_hosts(job)
+                              ? job.ranks_on(job.machine()).size()
+                              : dataflow::worker_count(job));
 }
 
 /// One thread's solver fits in the memory that a worker may use beside its cache.
@@ -91,7 +95,9 @@ bool run_suits_memory(const Job& job, const Layout& layout) {
   const std::uint64_t pinnable_bytes = 2 * layout.thread_bytes * layout.threads() / layout.workers;
   const std::uint64_t affordable = affordable_threads(pinnable_bytes, layout.points);
   if (affordable < std::min(layout.threads(), kAmpleThreads)) return false;
-  const std::uint64_t threads = std::min({affordable, host_threads(job), layout.threads()});
+  const std::uint64_t threads =  // A loss must not change this.
+      std::min(affordable, layout.threads() /
+                               (epocharray::detail::has_several_hosts(job) ? layout.machines : 1));
   const auto bodies = static_cast<double>(layout.points);
   return bodies * (kSerialTimeInMemory + 1 / static_cast<double>(threads)) <=
          kWorthOfResidence *

@@ -37,9 +37,12 @@ MachineSharing::MachineSharing(Context& context, SharedMemory& memory, Directory
     }
   }
   context_.counters.raise_to(Counter::max_neighbours, neighbours_.size());
+  if (!neighbours_.empty())
+    cache_.know_duplicates(std::bind_front(&MachineSharing::is_cached_near, this));
 }
 
 MachineSharing::~MachineSharing() {
+  cache_.know_duplicates(nullptr);
   if (own_ != nullptr) own_->close();
 }
 

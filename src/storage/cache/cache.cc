@@ -31,6 +31,12 @@ bool Cache::keep(BlockId block) {
   return frame != kNoFrame;
 }
 
+void Cache::know_duplicates(std::function<bool(BlockId)> test) {
+  if (!test) return replacement_.know_duplicates(nullptr);
+  replacement_.know_duplicates(
+      [this, test = std::move(test)](FrameIndex frame) { return test(entries_[frame].block); });
+}
+
 bool Cache::is_pinned(const Entry& entry) const { return pins_.is_pinned(frame_of(entry)); }
 
 Buffer Cache::try_allocate(bool keep_reused) {

@@ -73,6 +73,9 @@ class Cache {
   void expect_reuse(BlockId block) { replacement_.expect_reuse(block); }
   /// Notes that reloading the block would cross the network, so that it is kept longer than others.
   void note_remote(const Entry& entry) { replacement_.note_remote(frame_of(entry)); }
+  /// `test` says whether another cache of this machine has a block. Such a block is cheap to get
+  /// back, and is evicted sooner. Null if there are no such caches.
+  void know_duplicates(std::function<bool(BlockId)> test);
   bool is_pinned(const Entry& entry) const;
   bool any_pinned() const { return pins_.any_pinned(); }
   /// Counts the pins that are sure to end soon. Each end notifies `changed`.

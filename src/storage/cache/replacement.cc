@@ -14,6 +14,10 @@ constexpr size_t kMaxExpectedBlocks = 512;
 constexpr size_t kMaxReviews = 256;
 /// The cost of a miss that crosses the network, relative to one that this host's disks can serve.
 constexpr float kRemoteMissCost = 8;
+/// The same for a block that can be copied from another cache of this machine.
+constexpr float kDuplicateMissCost = 1.0F / 3;
+/// While a block lies unused, those caches are searched for it at this interval.
+constexpr Ticks kTicksPerDuplicateTest = 8;
 
 // The highest queue that a hit density can give, and the queues of protected blocks above it.
 constexpr uint8_t kQueueOfCertainHits = 187;
@@ -45,7 +49,7 @@ void Replacement::admit(FrameIndex frame, BlockId block, Arrival arrival) {
   advance_hand();
   Resident& resident = residents_[frame];
   resident.is_admitted = resident.is_busy = true;
-  resident.is_remote = false;
+  resident.is_remote = resident.is_duplicate = false;
   resident.is_expected = expected_.recall(block).has_value();
   resident.accesses = {.last_use = now_, .arrival = arrival};
   if (const std::optional<AccessHistory> accesses = ghosts_.recall(block)) {
@@ -74,6 +78,8 @@ void Replacement::advance_hand() {
     Resident& resident = residents_[frame];
     if (!resident.is_admitted) continue;
     review(resident);
+    if ((now_ - resident.accesses.last_use) % kTicksPerDuplicateTest == kTicksPerDuplicateTest - 1)
+      test_for_duplicate(resident);
     resident.is_busy = false;
     if (!is_unused_prefetch(frame_of(resident)))
       hit_density_.count_waiting(resident.accesses, now_ + 1, 1);
@@ -94,6 +100,7 @@ void Replacement::collect_mark(FrameIndex frame) {
   set_mark(frame, Mark::none);
   Resident& resident = residents_[frame];
   resident.is_busy = true;
+  resident.is_duplicate = false;
   if (resident.is_awaited()) {
     stop_awaiting(resident);
     resident.accesses.last_use = now_;  // The prefetch has already been counted as this use.
@@ -105,6 +112,10 @@ void Replacement::collect_mark(FrameIndex frame) {
 
 void Replacement::stop_awaiting(Resident& resident) {
   if (resident.is_awaited()) awaited_.erase(awaited_.iterator_to(resident));
+}
+
+void Replacement::test_for_duplicate(Resident& resident) {
+  resident.is_duplicate = is_duplicate_ && is_duplicate_(frame_of(resident));
 }
 
 void Replacement::review(Resident& resident) {
@@ -144,7 +155,9 @@ uint8_t Replacement::queue_for(Resident& resident) {
   const bool is_regular = accesses.reuses == AccessHistory::kOften &&
                           accesses.arrival == Arrival::none && is_in_use(frame);
   const float least = is_regular ? 0.5F / accesses.interval : 0;
-  const float cost = resident.is_remote ? kRemoteMissCost : 1;
+  const float cost = resident.is_duplicate ? kDuplicateMissCost
+                     : resident.is_remote  ? kRemoteMissCost
+                                           : 1;
   return queue_of_density(cost * std::max(hit_density_.density(accesses, now_), least));
 }
 
@@ -192,6 +205,7 @@ FrameIndex Replacement::victim_in(size_t queue, ObstacleOf obstacle_of) {
     // A pin counts as a use. Otherwise a block that was pinned for a long time would look long
     // unused when it is released.
     if (obstacle == Obstacle::pinned) note_use(frame);
+    if (resident.is_duplicate) test_for_duplicate(resident);  // The other cache may have let go.
     const uint8_t present_queue = queue_for(resident);
     if (obstacle == Obstacle::none && present_queue <= queue) return frame;
     enqueue(resident,

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <functional>
 #include <vector>
 
 #include "storage/cache/frame.h"
@@ -53,6 +54,8 @@ class Replacement {
   void admit(FrameIndex frame, BlockId block, Arrival arrival);
   /// Notes that reloading this admitted block would cross the network.
   void note_remote(FrameIndex frame) { residents_[frame].is_remote = true; }
+  /// `test` says whether another cache of this machine has a frame's block. It may be null.
+  void know_duplicates(std::function<bool(FrameIndex)> test) { is_duplicate_ = std::move(test); }
   void remove(FrameIndex frame, BlockId block);
   /// For a frame that was dirty, and no longer is.
   void offer(FrameIndex frame);
@@ -82,6 +85,7 @@ class Replacement {
     bool is_admitted = false;
     bool is_expected = false;
     bool is_remote = false;
+    bool is_duplicate = false;  ///< When that was last tested.
     bool is_busy = false;  ///< It has arrived or been used since the clock hand last passed it.
 
     bool is_awaited() const { return awaited_link.is_linked(); }
@@ -101,6 +105,7 @@ class Replacement {
   void collect_mark(FrameIndex frame);
   void review(Resident& resident);
   void stop_awaiting(Resident& resident);
+  void test_for_duplicate(Resident& resident);
   uint8_t queue_for(Resident& resident);
   void enqueue(Resident& resident, uint8_t queue);
   void dequeue(Resident& resident);
@@ -119,6 +124,7 @@ class Replacement {
   GhostList ghosts_;
   GhostList expected_;
   HitDensity hit_density_;
+  std::function<bool(FrameIndex)> is_duplicate_;
   std::array<List<&Resident::queue_link>, kQueues> queues_;
   std::array<uint64_t, kQueues / 64> queues_in_use_{};  ///< A bit for each that is not empty.
 };

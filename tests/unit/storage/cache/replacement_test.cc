@@ -109,6 +109,26 @@ TEST_F(ReplacementTest, BlocksOfOtherMachinesOutlastThoseThatAreUsedAsOften) {
   EXPECT_GE(remote_hits / (kFrames / 2), 0.9);
 }
 
+TEST_F(ReplacementTest, BlocksThatANeighbourHasGoFirstUnlessItHasLetGo) {
+  uint64_t first_duplicate = kFrames / 2;
+  cache.know_duplicates(
+      [&](BlockId block) { return raw(block) >= first_duplicate && raw(block) < kFrames; });
+  read_all(0, kFrames);
+  const auto cached = [&](uint64_t first, uint64_t end) {
+    uint64_t count = 0;
+    for (uint64_t block = first; block < end; ++block) count += cache.is_visible(BlockId{block});
+    return count;
+  };
+  read_all(1000, kFrames / 4);
+  EXPECT_EQ(cached(0, kFrames / 2), kFrames / 2);
+
+  // The oldest duplicates have gone. The rest are the only copies from now on, and the youngest.
+  const uint64_t left = cached(kFrames / 2, kFrames);
+  first_duplicate = kFrames;
+  read_all(2000, kFrames / 8);
+  EXPECT_EQ(cached(kFrames / 2, kFrames), left);
+}
+
 TEST_F(ReplacementTest, APrefetchOfACachedBlockKeepsIt) {
   read(1);
   for (uint64_t block = 5000; block < 5000 + 20 * kFrames; ++block) {

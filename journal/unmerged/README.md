@@ -3,3 +3,9 @@
 **tide-and-snapshots.patch** spares a foreign file under a snapshot's name, and refuses a partial output that has grown. Those two parts are untested. `git apply -3` applies it.
 
 **frame-trail.patch** has the loop prefetch all frames of a task before it resumes the task. It saves at most 1% of the main job's CPU ([cost-of-a-block.md](../cost-of-a-block.md)), and only the main job has run with it.
+
+**encoded-tier.patch** keeps evicted blocks compressed, in a second tier of the cache. It costs time and saves next to no bytes ([encoded-cache.md](../encoded-cache.md)). It has no tests, and was never simulated.
+
+**spent-blocks.patch**, on 812db716, evicts the blocks that lie near none of a pass's remaining points. Its guesses are too often wrong ([step-reads.md](../step-reads.md)).
+
+**longer-rehearsal.patch** asks earlier for the distant nodes of a step's batches and arrivals. It spares a tenth of the blocking reads ([step-reads.md](../step-reads.md)).

@@ -189,8 +189,8 @@ class MainJob {
         .filled_bytes = step == 1 ? std::uint32_t{sizeof(trees::Neighbourhood)} : 0};
     trees::Motion motion;
     stages_.time(name, [&] {
-      trees::TreeNeighbours search(job_, tree_, {.k = kNeighbours});
-      trees::gravity::TreeForces solver(job_, tree_, kGravity);
+      trees::TreeNeighbours search(job_, tree_, {.k = kNeighbours, .keeps_lists = false});
+      trees::gravity::TreeForces solver(job_, tree_, kGravity, rotation_);
       const auto solve = [&](const trees::Batch& batch) {
         const std::uint64_t before = solver.work().interactions();
         const auto forces = solver.of(batch);
@@ -210,6 +210,7 @@ class MainJob {
                    : kick_and_drift(job_, name, tree_, plan, gravity_kick(step, probes, solve));
     });
     if (drift_of(step)) migrant_shares_.push_back(motion.migrant_share);
+    rotation_ = trees::gravity::rotation_after(rotation_, motion.results);
     interactions_ += motion.results.integer("interactions", Reduce::sum);
     search_seconds_ +=
         motion.results.real("search seconds", Reduce::sum) / stages_.first().integer("threads");
@@ -262,6 +263,7 @@ class MainJob {
   const JobPoints source_;
   const std::optional<std::uint64_t> known_digest_;
   trees::Tree tree_;
+  trees::gravity::Rotation rotation_;
   std::uint64_t node_bytes_ = 0;
   /// The search's part of the job's wall time. Within a step it is the threads' mean time in the
   /// search.

@@ -32,7 +32,8 @@ They fall on the first touch of each frame and object after a wait. A third of t
 **Fresh pages.** One profile had 143 ns of zeroing, and the next, of the same program, 3. The rest is the hypervisor's: it backs a page of the guest at its first touch, at about 2 ms a MiB.
 A huge page that the guest has used before costs 0.03 ms a MiB. A worker maps 160 MiB of scratch in the job, and gives the cache's frames back as often.
 On a quiet machine of 32 cores all zeroing was 0.3% of the job's CPU. On two-core VMs with 4 GB of cache it was 9 s in the load, where the cache is first filled, and 0.5 s in a step.
-So scratch that stays in the cache's own memory was not built. It would need a run of frames that no load, flush or pin is using.
+A thread of the lowest priority could touch the cache while a large job starts, for perhaps 1% of its time, but must keep clear of frames that are lent.
+Scratch that stays in the cache's own memory was not built. It would need a run of frames that no load, flush or pin is using.
 
 **Prefetching a task's frames** ([unmerged/frame-trail.patch](unmerged/frame-trail.patch)). Each spawned task noted where the frames beneath it lay, and the loop fetched them all before it resumed the task, and those of the next task too.
 We expected a third of the protocol's time. Three pairs of runs gave 9%, 1% and 8%, which is under 1% of the job, and a worker of 16 threads held its lock for 6% and 2% less. The prefetches themselves took 20 ns a point,

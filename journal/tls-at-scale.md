@@ -41,4 +41,7 @@ catches up and sleeps. The change stays for its tenth fewer packets.
 
 ## What is left
 
-The cipher is 115 ns of those 690, in OpenSSL 3.0, which lacks the 512-bit AES instructions. None of this has been timed on separate machines.
+The cipher is 115 ns of those 690, in OpenSSL 3.0, which lacks the 512-bit AES instructions.
+
+On 400 machines, at da5b19ee, four hosts without a member of etcd had opened 2,000 to 2,300 connections each by the first step, their launchers' included, and about 200 had been reset. So none is opened again and again.
+Key exchanges were 1 to 9% of three machines' samples in the load, and none in the sort. The old limit was not run beside it, so the gain at that size is not measured.

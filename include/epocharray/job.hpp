@@ -57,9 +57,9 @@ struct Items {
   /// saves early to stay within that, but each worker may always have one item under way. It is
   /// called after each save, on the thread that calls `describe`.
   std::function<std::uint64_t(std::uint64_t saved)> most_begun = nullptr;
-  /// Lets a slow machine give up its items of a Job::for_each once most threads are idle. Their
-  /// next Phase::safepoint then throws EpochAborted, and after a save they start again on other
-  /// machines. That shortens a tail of long items (journal/weights.md). It is off since the epoch
+  /// Lets a slow machine give up its items of a Job::for_each if they would end late. Their
+  /// next Phase::safepoint then throws EpochAborted, and they start again on other
+  /// machines. That shortens a tail of long items (journal/pace.md). It is off since the epoch
   /// is not rolled back: set it if an item that ends at a safepoint leaves nothing behind but
   /// `repeatable` writes.
   bool may_hand_back = false;
@@ -454,10 +454,10 @@ class Job : public Accumulating {
   /// checked. If such a loop also depends on inputs outside the store, put their number into
   /// `name`.
   ///
-  /// By default, saves come as often as they can while costing 2% of the time, and every 30 s
-  /// if waiting for the items' ends then costs at most 10%. Items that call
-  /// Phase::safepoint, and above all Phase::overlap_saves, make saves cheaper and so more frequent.
-  /// A failure then loses less work.
+  /// By default, saves come as often as they can while costing 2% of the time, and every 30 to 180
+  /// s if waiting for the items' ends then costs at most 10%. Items that call Phase::safepoint, and
+  /// above all Phase::overlap_saves, make saves cheaper and so more frequent. A failure then loses
+  /// less work.
   std::vector<Results> for_each(std::string_view name, const std::function<Items()>& describe,
                                 const std::function<void(Phase&, std::uint64_t item)>& body,
                                 const std::function<void(Phase&)>& before_sync = nullptr);

@@ -11,6 +11,8 @@ namespace epocharray {
 namespace {
 
 constexpr std::chrono::milliseconds kWaitingPeriod{100};
+/// Each loop finds out by a first save what its saves cost, unless the last save took so long.
+constexpr double kDearSaveSeconds = 2;
 
 Time now() { return std::chrono::steady_clock::now(); }
 double seconds_since(Time time) { return std::chrono::duration<double>(now() - time).count(); }
@@ -325,7 +327,9 @@ void SaveGate::enter_as_saver() { t_is_saver = true; }
 
 void SaveGate::begin_phase() {
   const Lock lock(mutex_);
-  times_ = {};
+  const bool stays_dear =
+      state_ != State::closed && times_.last_wait_s > kDearSaveSeconds * double(threads_.size());
+  times_ = {.last_wait_s = stays_dear ? times_.last_wait_s : 0};
   is_saver_hurried_ = false;
   for (Thread& thread : threads_) {
     if (state_ == State::closed && thread.is_waiting && !thread.has_run_out) {

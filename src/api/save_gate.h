@@ -145,7 +145,7 @@ class SaveGate {
     double phase_s = 0;
     double held_s = 0;
     double held_squared_s = 0;
-    double last_wait_s = 0;  ///< The wait for the save that began the phase.
+    double last_wait_s = 0;  ///< For the save that began the phase, or a dear earlier one.
   };
   Times times() const;
 

@@ -1,6 +1,7 @@
 #include "cluster/collectives/save_poll.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "cluster/collectives/pace.h"
 
@@ -8,10 +9,15 @@ namespace epocharray {
 namespace {
 
 constexpr double kMostIdleShare = 0.02;
-/// After so long a save is due, however long the last one took. Only items that can't be suspended
-/// put it off further, until waiting for their ends takes no more than this share of the time.
-constexpr double kLongestUnsavedSeconds = 30;
+/// Between these times a save is overdue, the later the more it costs. Only items that can't be
+/// suspended put it off further, until waiting for their ends takes no more than this share.
+constexpr double kSoonestOverdueSeconds = 30;
+constexpr double kLatestOverdueSeconds = 180;
 constexpr double kMostIdleShareWhenOverdue = 0.1;
+/// For Young's formula, while there has been no abort. Failures are far rarer, but a user who meets
+/// one should not lose many minutes.
+constexpr double kSecondsBetweenFailures = 600;
+constexpr double kFewThreads = 16;
 
 /// What a save may cost. Where aborts are frequent, that is the work that they can be expected to
 /// undo, as in Young's formula. A loop that saved less often than it is aborted would never end.
@@ -20,11 +26,17 @@ double worth_of_save_s(const wire::SavePoll& all) {
   return unsaved_s * std::max(kMostIdleShare, all.aborts_per_s() * unsaved_s / 2);
 }
 
+/// All wait for the last thread to let go, which among thousands is several times as late as the
+/// mean one (journal/pace.md).
 bool is_overdue(wire::SavePoll all) {
   const double unsaved_s = all.phase_s() / all.threads();
+  const double measured_s = idle_seconds_of_save(all);
   all.clear_last_wait_s();
-  return unsaved_s >= kLongestUnsavedSeconds &&
-         idle_seconds_of_save(all) <= kMostIdleShareWhenOverdue * unsaved_s;
+  const double for_items_s = idle_seconds_of_save(all);
+  const double cost_s = std::max(measured_s, for_items_s * std::log(all.threads() / kFewThreads));
+  return unsaved_s >= std::clamp(std::sqrt(2 * cost_s * kSecondsBetweenFailures),
+                                 kSoonestOverdueSeconds, kLatestOverdueSeconds) &&
+         for_items_s <= kMostIdleShareWhenOverdue * unsaved_s;
 }
 
 }  // namespace

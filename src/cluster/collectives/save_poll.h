@@ -15,7 +15,8 @@ double idle_seconds_of_save(const wire::SavePoll& all);
 
 /// Whether the phase should end now. It should if its work is done, or if it has run for so long
 /// that a save costs only a small share of its time, or less than an abort is likely to. That is
-/// after 30 s at the latest, unless long items keep every save waiting.
+/// after 30 to 180 s at the latest, by what a save costs, unless long items keep every save
+/// waiting.
 bool is_save_due(const wire::SavePoll& all);
 
 /// How many items a worker may begin until the next save, of the `room` that all `workers` have

@@ -21,17 +21,27 @@ wire::SavePoll poll_after(double phase_s, double hold_s, double cycle_s, double 
 TEST(SavePoll, ItemsThatHoldThroughoutWaitHalfAnItemEvenOnSharedCores) {
   EXPECT_DOUBLE_EQ(idle_seconds_of_save(poll_after(8, 4, 4)), 2);
   EXPECT_DOUBLE_EQ(idle_seconds_of_save(poll_after(8, 4, 4, 0.25)), 2);
-  EXPECT_FALSE(is_save_due(poll_after(29, 4, 4)));
-  EXPECT_TRUE(is_save_due(poll_after(30, 4, 4)));
+  EXPECT_FALSE(is_save_due(poll_after(48, 4, 4)));
+  EXPECT_TRUE(is_save_due(poll_after(49, 4, 4)));
   EXPECT_FALSE(is_save_due(poll_after(290, 60, 60)));
   EXPECT_TRUE(is_save_due(poll_after(310, 60, 60)));
 }
 
-TEST(SavePoll, OneSlowSavePutsTheNextOffByHalfAMinuteAtMost) {
-  for (const double phase_s : {29, 30}) {
-    wire::SavePoll all = poll_after(phase_s, 1, 8);
-    all.set_last_wait_s(10 * 120);
-    EXPECT_EQ(is_save_due(all), phase_s == 30);
+TEST(SavePoll, ASaveIsOverdueAfterHalfAMinuteToThreeByWhatTheLastOneCost) {
+  for (const auto& [wait_s, overdue_s] : {std::pair{0.7, 30}, {12.0, 120}, {120.0, 180}}) {
+    for (const int phase_s : {overdue_s - 1, overdue_s}) {
+      wire::SavePoll all = poll_after(phase_s, 1, 8);
+      all.set_last_wait_s(10 * wait_s);
+      EXPECT_EQ(is_save_due(all), phase_s == overdue_s) << wait_s;
+    }
+  }
+}
+
+TEST(SavePoll, ALargeJobExpectsToWaitForTheLastOfItsThreads) {
+  for (const double phase_s : {95, 110}) {
+    wire::SavePoll all;
+    for (int part = 0; part < 160; ++part) combine(all, poll_after(phase_s, 4, 4));
+    EXPECT_EQ(is_save_due(all), phase_s == 110);
   }
 }
 

@@ -166,6 +166,15 @@ WorkerId Fetcher::nearest_replica(BlockId block) {
   return reads_own ? peers_.self() : routes_.first_choice(placement);
 }
 
+WorkerId Fetcher::equal_of(BlockId block, WorkerId nearest) const {
+  const WorkerId other = layout_.at(extent_of(block)).other_than(nearest);
+  const Roster& roster = peers_.roster();
+  const bool is_equal = roster.contains(other) && !roster.same_machine(nearest, peers_.self()) &&
+                        !roster.same_machine(other, peers_.self()) &&
+                        !routes_.is_outweighed(other, nearest);
+  return is_equal ? other : WorkerId::none;
+}
+
 bool Fetcher::is_on_other_hosts(BlockId block) const {
   const Placement placement = layout_.at(extent_of(block));
   const auto is_here = [&](WorkerId replica) {

@@ -31,6 +31,8 @@ class Fetcher {
 
   /// The replica to ask first, which may be this worker. None if the block was never written.
   WorkerId nearest_replica(BlockId block);
+  /// The other replica, if that is no further away and not much slower. Otherwise none.
+  WorkerId equal_of(BlockId block, WorkerId nearest) const;
   /// Whether the block has been written, and can only be had over the network.
   bool is_on_other_hosts(BlockId block) const;
   /// How long to wait for `nearest_replica` before asking the other replica too.

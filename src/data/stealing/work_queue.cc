@@ -124,6 +124,12 @@ Task<bool> WorkQueue::wait_for_core() {
   co_return false;
 }
 
+/// The calls to a machine whose link is spared understate how slow that link is.
+bool WorkQueue::is_behind() const {
+  const Weights::Machine own = own_weight();
+  return is_behind_.value_or(own.has_slow_link ? own.is_light() : own.weight < kSlowWeight);
+}
+
 /// A worker counts as idle while it waits here, so some worker always goes on. One that has no
 /// items waits only while others have, since it may catch up and steal those.
 Task<bool> WorkQueue::wait_for_thieves() {
@@ -149,28 +155,20 @@ Task<bool> WorkQueue::put_back(uint64_t item) {
 /// lies apart from that of the adjacent items, which costs traffic in every later pass. So a thief
 /// asks its own machine first. And while its own machine's cores are busy anyway, it does not take
 /// the last item of another machine's worker, unless that is slow or waits for a thief.
-///
-/// A thief usually takes half of a queue, and others then steal from the thief. But in a large job
-/// those that know the thief may have given up by then. So the victim keeps shares for as many more
-/// thieves as this one has found without items.
 Task<> WorkQueue::steal() {
   const Roster& roster = peers_.roster();
   QueueSizes found;
-  int rivals = 0;
   if (!is_behind_.value_or(false)) found = co_await poll(neighbours_of(roster, peers_.self()));
   if (found.most_items == 0 && !is_behind()) {
     const uint64_t least_items =
         !waits_for_cores_ && is_crowded(found.at_work, kThreadsToFillCore) ? 2 : 1;
-    std::vector<WorkerId> victims = counterparts_of(roster, peers_.self());
-    const bool asks_all = std::ssize(victims) + 1 == roster.machines();
-    found = co_await poll(std::move(victims), least_items);
+    found = co_await poll(counterparts_of(roster, peers_.self()), least_items);
     if (found.most_items < least_items && !found.is_fullest_waiting) found = {};
-    if (!asks_all) rivals = found.without_items;
   }
   exhausted_ = found.most_items == 0;
   if (exhausted_) co_return;
 
-  const Answer answer = co_await ask(found.fullest, false, rivals);
+  const Answer answer = co_await ask(found.fullest, false);
   const std::string& stolen_items = answer.head.stolen().items();
   for (RunReader reader(stolen_items); reader.peek(); reader.skip_to(reader.peek()->end)) {
     items_.push_back({reader.peek()->begin, reader.peek()->end});
@@ -208,11 +206,10 @@ Task<WorkQueue::QueueSizes> WorkQueue::poll(std::vector<WorkerId> victims,
 }
 
 Task<> WorkQueue::add_to(QueueSizes& sizes, WorkerId victim) {
-  const Answer answer = co_await ask(victim, true, 0);
+  const Answer answer = co_await ask(victim, true);
   const wire::Stolen& state = answer.head.stolen();
   ++sizes.answers;
   if (!state.is_idle()) ++sizes.at_work;
-  if (state.count() == 0) ++sizes.without_items;
   if (state.is_idle() && state.count() > 0) ++sizes.waiting_with_items;
   const bool is_waiting = state.count() > 0 && (state.is_idle() || peers_.is_slow(victim));
   if (state.count() + (is_waiting ? 1 : 0) <= sizes.most_items) co_return;
@@ -221,11 +218,10 @@ Task<> WorkQueue::add_to(QueueSizes& sizes, WorkerId victim) {
   sizes.is_fullest_waiting = is_waiting;
 }
 
-Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count, int rivals) {
+Task<Answer> WorkQueue::ask(WorkerId victim, bool only_count) {
   wire::Request request;
   request.mutable_steal()->set_loop(loop_);
   request.mutable_steal()->set_only_count(only_count);
-  request.mutable_steal()->set_rivals(rivals);
   request.mutable_steal()->set_accumulations(accumulations_);
   return peers_.call(victim, std::move(request));
 }
@@ -249,7 +245,7 @@ Task<> WorkQueue::answer(Incoming call) {
                                       yielding_since_);
   if (loop_ == steal.loop()) {
     reply.mutable_stolen()->set_count(size());
-    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_share(steal.rivals()));
+    if (!steal.only_count()) reply.mutable_stolen()->set_items(give_half());
   }
   call.reply(std::move(reply));
 }
@@ -275,12 +271,11 @@ uint64_t WorkQueue::size() const {
   return size;
 }
 
-/// Gives away the back of the queue, so that this worker's prefetches for the front stay
+/// Gives away the back half of the queue, so that this worker's prefetches for the front stay
 /// useful.
-std::string WorkQueue::give_share(uint64_t rivals) {
+std::string WorkQueue::give_half() {
   std::vector<Range> given;
-  for (uint64_t wanted = (size() + rivals + 1) / (rivals + 2);
-       wanted > 0 && given.size() < kMaxRunsToGive;) {
+  for (uint64_t wanted = (size() + 1) / 2; wanted > 0 && given.size() < kMaxRunsToGive;) {
     Range& last = items_.back();
     const uint64_t count = std::min(wanted, last.size());
     given.push_back({last.end - count, last.end});

@@ -81,18 +81,17 @@ class WorkQueue {
     int at_work = 0;
     int waiting_with_items = 0;
     int answers = 0;
-    int without_items = 0;
   };
 
   /// The item at position `place` of the queue, counted from 0.
   std::optional<uint64_t> peek(uint64_t place) const;
   Task<> steal();
-  bool is_behind() const { return is_behind_.value_or(peers_.is_slow(peers_.self())); }
+  bool is_behind() const;
   Task<QueueSizes> poll(std::vector<WorkerId> victims, std::optional<uint64_t> enough = {});
   Task<> add_to(QueueSizes& sizes, WorkerId victim);
   bool is_crowded(int workers_at_work, int threads_per_core) const;
-  Task<Answer> ask(WorkerId victim, bool only_count, int rivals);
-  std::string give_share(uint64_t rivals);
+  Task<Answer> ask(WorkerId victim, bool only_count);
+  std::string give_half();
 
   Context& context_;
   Peers& peers_;

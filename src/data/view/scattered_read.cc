@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kMaxParallelReads = 64;
 constexpr size_t kMaxBytesUnderWay = 4 << 20;
+constexpr uint32_t kBlocksBeforeSpreading = 32;
 
 IntervalSet bytes_of(std::span<const WantedBytes> segments) {
   IntervalSet bytes;
@@ -86,6 +87,24 @@ std::vector<ScatteredReads::Segments> ScatteredReads::sort_into_blocks(
   return blocks;
 }
 
+/// All pieces of a stolen bucket have one owner, which is slow already and has dozens of thieves.
+/// Their backups are everywhere. So a read takes no more than a few blocks in excess from anyone.
+WorkerId ScatteredReads::spread(BlockId block, WorkerId nearest,
+                                std::span<uint32_t> blocks_asked) const {
+  if (nearest == WorkerId::none) return nearest;
+  WorkerId source = nearest;
+  if (blocks_asked[raw(nearest)] >= kBlocksBeforeSpreading) {
+    const WorkerId other = fetcher_.equal_of(block, nearest);
+    if (other != WorkerId::none &&
+        blocks_asked[raw(nearest)] >= 2 * blocks_asked[raw(other)] + kBlocksBeforeSpreading) {
+      source = other;
+      context_.counters.add(Counter::owners_avoided);
+    }
+  }
+  ++blocks_asked[raw(source)];
+  return source;
+}
+
 Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   if (wanted.empty()) co_return;
   const std::vector<Segments> blocks = sort_into_blocks(wanted);
@@ -95,6 +114,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
       std::min(cache_.frames() / 8, kMaxBytesUnderWay / block_bytes_), 1, kMaxParallelReads);
   TaskGroup reads(context_.loop);
   std::vector<std::optional<Batch>> batches(peers_.roster().id_limit());
+  std::vector<uint32_t> blocks_asked(batches.size());
   size_t started = 0;
   // Requests go out in bursts, so that those to one replica share a packet and a batch of disk
   // reads.
@@ -106,7 +126,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   for (const Segments segments : blocks) {
     if (turn_.is_over()) co_await turn_.yield();
     const BlockId block = segments[0].block;
-    const WorkerId replica = part_source(block, size_of(segments));
+    const WorkerId replica = spread(block, part_source(block, size_of(segments)), blocks_asked);
     const IntervalSet bytes = replica == WorkerId::none ? IntervalSet() : bytes_of(segments);
     bool ends_burst = false;
     if (replica == WorkerId::none || !policy_.copy_takes_part(block, bytes, blocks.size())) {

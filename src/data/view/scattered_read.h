@@ -57,6 +57,7 @@ class ScatteredReads {
 
   WorkerId part_source(BlockId block, size_t bytes);
   std::vector<Segments> sort_into_blocks(std::vector<WantedBytes>& wanted);
+  WorkerId spread(BlockId block, WorkerId nearest, std::span<uint32_t> blocks_asked) const;
   Task<> copy_whole(Segments segments);
   Task<> copy_parts(Batch batch);
   Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);

@@ -146,12 +146,12 @@ TEST(Driven, ALongLoopSavesBeforeTooManyItemsHaveBegun) {
 
 /// The last worker is slow, so the others need its part of the room.
 TEST(Driven, TheRoomBetweenSavesGoesToTheWorkersThatUseIt) {
-  constexpr uint64_t kRoomEach = 8;
+  constexpr uint64_t kCount = 160, kRoomEach = 8;
   Job job = Job::join();
   const bool is_slow = job.rank() == job.size() - 1;
   const uint64_t room = kRoomEach * job.size();
   const auto describe = [&] {
-    return Items{.count = kItems, .most_begun = [&](uint64_t saved) { return saved + room; }};
+    return Items{.count = kCount, .most_begun = [&](uint64_t saved) { return saved + room; }};
   };
   const auto body = [&](Phase& phase, uint64_t) {
     std::this_thread::sleep_for(is_slow ? 100ms : 2ms);
@@ -161,10 +161,11 @@ TEST(Driven, TheRoomBetweenSavesGoesToTheWorkersThatUseIt) {
   int64_t items = 0, most_of_first = 0;
   for (const Results& results : job.for_each("count", describe, body)) {
     EXPECT_LE(results.integer("items"), room);
+    if (items + room < kCount)  // From then on no quota is needed.
+      most_of_first = std::max(most_of_first, results.integer("items of the first"));
     items += results.integer("items");
-    most_of_first = std::max(most_of_first, results.integer("items of the first"));
   }
-  EXPECT_EQ(items, kItems);
+  EXPECT_EQ(items, kCount);
   EXPECT_GT(most_of_first, kRoomEach);
 }
 

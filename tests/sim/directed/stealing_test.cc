@@ -34,8 +34,8 @@ std::vector<Duration> ends_of_loop(int machines, const std::function<Duration(in
   return ends;
 }
 
-// A thief that took half would be left alone with it, since its own thieves have given up.
-TEST(Stealing, InALargeJobAllThievesOfAMachineShareItsItems) {
+// Each thief sees only a few others, and gives up for good once those have nothing.
+TEST(Stealing, InALargeJobTheItemsOfAStuckMachineSpreadAtOnce) {
   const auto item_time = [](int machine) -> Duration {
     return machine == 7 ? 30s : kItemTime + machine % 5 * 2ms;
   };
@@ -51,6 +51,23 @@ TEST(Stealing, AThiefThatHasFoundItemsDoesNotWaitForTheSlowestAnswer) {
   });
   // The quick machine needs some twenty steals to take nearly all items.
   EXPECT_LT(ends[0], 5 * kItemTime);
+}
+
+TEST(Stealing, ThePiecesOfOneOwnerAreReadFromItsBackupsToo) {
+  constexpr uint64_t kExtents = 14;
+  const Body fill = [](Client& client) -> Task<> {
+    co_await create(client, 8 * kExtents * kExtentBytes);
+    const Range own{0, kExtents * kExtentBytes};
+    if (client.rank_info().rank == 0) co_await client.put(kArray, own);
+  };
+  const Body read_pieces = [](Client& client) -> Task<> {
+    std::vector<Range> pieces;
+    for (uint64_t at = 0; at < kExtents * kExtentBytes; at += kBlockBytes)
+      pieces.push_back({at, at + 8});
+    if (client.rank_info().rank == 1) co_await client.get_scattered(kArray, std::move(pieces));
+  };
+  Script script(Scenario{.machines = std::vector(8, 1)}, {fill, read_pieces, do_nothing});
+  EXPECT_GT(script.finish()["owners_avoided"], kExtents * kExtentBlocks / 2);
 }
 
 }  // namespace

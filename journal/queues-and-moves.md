@@ -87,6 +87,8 @@ Those are the tasks of the weights.
 
 ## What is left
 
+The merge with the weights, and moves off the writer's own disk, have since been done: see [pace.md](pace.md).
+
 **Built and checked** in the simulator, in unit tests and on the throttled hosts: all of the above. The simulator draws three new faults, none of which may cause an abort by itself: `crawling_connections`,
 `stalled_connections` and `held_writes`. One exception was added with them. A crawl is never undone, so the judge of sick machines may take its machine out (`FaultKind::lasts`): that judge's test of a link ends after 480 ms,
 before the connection is replaced. The exception should go with that judge.

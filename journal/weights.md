@@ -76,6 +76,8 @@ allows 1.2 times the repairs in place of 1.5, and no longer asks for more. `Save
 
 ## What is left
 
+Items 1 and 3 to 5 below have since been done, and change 5 now goes by the pace: see [pace.md](pace.md).
+
 Built: changes 1, 2, 4, 5 and 6. Checked: the unit tests of those parts, the directed simulations, 800 seeds of the simulator, and the three new planted bugs, which `weights_test.cc` catches.
 Of tests/cluster, the files on the store's files, set-aside and live folders, sick, uneven and added hosts, unequal quotas, racks, derived arrays, long loops, full disks, drains and watching pass. The linter has not run.
 

@@ -14,7 +14,8 @@ A box of 96^3 wrote 93 GB for 46 MB of particles, since every step rewrote the t
 
 ## How it works
 
-A phase takes steps until a deadline, and then overwrites one array. The deadline is half of the time so far, from 1 to 20 s. The sums of each step go into the phase's results, and every worker follows them.
+A phase takes steps until a deadline, and then overwrites one array. The deadline is half of the time since the last failure, from 1 to 20 s.
+At first it went by the time since the start, so that a failure every 10 s would have let no save come. The sums of each step go into the phase's results, and every worker follows them.
 A tree's cuts depend on the order of its input. The old code sorted the bodies into a stored tree at each save, which changed that order, and so had to save by a count of forces.
 Now the array keeps the order of memory, and a stored tree is built only for a snapshot, whose step is therefore saved before its file is begun.
 

@@ -18,7 +18,7 @@ ea_install_headers(
   files/saved_tree_parts.h gravity/indices.h gravity/kernels.h gravity/kinds.h gravity/leapfrog.h
   gravity/multipole.h gravity/settings.h memory/leaf_cache.h memory/planes.h memory/sources.h
   simd/instruction_set.h stored/buckets.h stored/node_array.h stored/point_columns.h
-  tasks/given_cosmology.h)
+  gravity/save_clock.h tasks/given_cosmology.h)
 
 # These four were once at the top of trees/, and programs may still include them from there.
 foreach(header components.h sample.h shuffle.h sorted_records.h)

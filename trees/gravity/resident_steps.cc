@@ -6,7 +6,7 @@
 namespace epocharray::trees::gravity {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+using Clock = SaveClock::Clock;
 using namespace std::chrono_literals;
 
 constexpr char kChoice[] = "choose where to take the steps";
@@ -14,9 +14,6 @@ constexpr char kSums[] = "gravity.totals";
 constexpr char kSteps[] = "gravity.steps";
 constexpr char kCuts[] = "gravity.cuts";
 
-/// A save costs about as much as a step. So saves become rarer as the run gets longer.
-constexpr Clock::duration kLeastInterval = 1s, kMostInterval = 20s;
-constexpr int kRunOverInterval = 2;
 /// This bounds the results of a phase.
 constexpr std::uint64_t kMostStepsPerSave = 4096;
 
@@ -58,12 +55,11 @@ std::optional<bool> agree_on_residence(Job& job, const Layout& layout) {
 
 ResidentSteps take_resident_steps(Job& job, const std::optional<Tree>& tree, const PointSet& bodies,
                                   const Leapfrog& leapfrog, const Goal& goal, Stepping stepping,
-                                  Clock::duration so_far) {
+                                  SaveClock& clock) {
   const std::chrono::milliseconds given(epocharray::detail::save_interval_ms(job));
-  const Clock::duration interval =
-      given > 0ms ? given : std::clamp(so_far / kRunOverInterval, kLeastInterval, kMostInterval);
   const auto work = [&](Phase& phase, MemorySteps& steps) {
-    const Clock::time_point due = Clock::now() + interval;
+    const Clock::time_point due =
+        given > 0ms ? Clock::now() + given : clock.due(Clock::now(), job.generation());
     std::vector<Point> points(bodies.points.size());
     tree ? tree->get(0, points) : bodies.points.get(0, points);
     if (take_steps(phase, steps, points, leapfrog, goal, stepping, bodies.space, due))

@@ -2,8 +2,6 @@
 // then.
 #pragma once
 
-#include <chrono>
-
 #include "trees/gravity/simulation.h"
 
 namespace epocharray::trees::gravity {
@@ -24,12 +22,12 @@ struct ResidentSteps {
   std::uint64_t forces = 0;
 };
 
-/// Collective. Takes steps for about as long as is worth a save, in a run that has been going for
-/// `so_far`, and saves the `bodies`. They keep the order that they have in memory, so it makes no
+/// Collective. Takes steps until a save is due, by `--save-interval` or else by the `clock`, and
+/// saves the `bodies`. They keep the order that they have in memory, so it makes no
 /// difference which steps are saved. If there is a `tree`, the bodies come from there, and it is
 /// dropped.
 ResidentSteps take_resident_steps(Job& job, const std::optional<Tree>& tree, const PointSet& bodies,
                                   const Leapfrog& leapfrog, const Goal& goal, Stepping stepping,
-                                  std::chrono::steady_clock::duration so_far);
+                                  SaveClock& clock);
 
 }  // namespace epocharray::trees::gravity

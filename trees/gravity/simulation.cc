@@ -160,9 +160,8 @@ void Simulation::advance_in_memory(const Goal& goal, Stepping stepping) {
     resident_ = {old.name, old.layout,
                  fresh_array<Point>(job_, old.name + ".moved", old.layout.points), old.space};
   }
-  const auto [steps, forces] =
-      take_resident_steps(job_, std::exchange(tree_, std::nullopt), *resident_, leapfrog_, goal,
-                          stepping, std::chrono::steady_clock::now() - began_);
+  const auto [steps, forces] = take_resident_steps(
+      job_, std::exchange(tree_, std::nullopt), *resident_, leapfrog_, goal, stepping, save_clock_);
   if (stepping == Stepping::individual) kept_.forces += forces;
   for (const auto& [sums, step, is_cut] : steps) {
     note(sums);

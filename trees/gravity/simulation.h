@@ -1,10 +1,9 @@
 // Leapfrog steps of points that attract each other, on a tree in the store.
 #pragma once
 
-#include <chrono>
-
 #include "trees/gravity/leapfrog.h"
 #include "trees/gravity/multipole.h"
+#include "trees/gravity/save_clock.h"
 #include "trees/sweep.h"
 
 namespace epocharray::trees::gravity {
@@ -89,7 +88,7 @@ class Simulation {
   // At most one of these two has the bodies.
   std::optional<Tree> tree_;
   std::optional<PointSet> resident_;
-  const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+  SaveClock save_clock_;
 };
 
 }  // namespace epocharray::trees::gravity

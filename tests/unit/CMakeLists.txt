@@ -54,7 +54,8 @@ ea_test(point_decoder_test SOURCES trees/point_decoder_test.cc DEPENDS ea_tree_f
 ea_test(units_test SOURCES dataflow/tables/units_test.cc DEPENDS ea_tables)
 ea_test(launch_test SOURCES launcher/link/command_test.cc launcher/link/host_resources_test.cc
         launcher/link/lease_holder_test.cc
-        launcher/link/starts_test.cc launcher/lost_ledger_test.cc DEPENDS ea_launch)
+        launcher/link/starts_test.cc launcher/lost_ledger_test.cc
+        launcher/write_notifier_test.cc DEPENDS ea_launch)
 ea_test(base_test SOURCES base/files_test.cc base/interval_set_test.cc base/run_list_test.cc
         DEPENDS ea_base)
 ea_test(membership_test SOURCES rpc/roster_test.cc ledger/record/runs_test.cc

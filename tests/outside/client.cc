@@ -77,15 +77,16 @@ class Attempt {
     ReadWhatWasPrefetched();
     ReadRecentBlocks();
     if (fs::exists(settings_.folder / "small-reads")) ReadAndChangeTheSameParts();
-    if (plan_.OneIn(2)) Accumulate(job_.open("sums"));
+    const bool only_adds = job_.attribute("load") == "sums";
+    if (plan_.OneIn(2) || only_adds) Accumulate(job_.open("sums"));
     // After a loss, what was streamed must be read before it is replaced.
-    if (job_.attribute("stream") == "yes" && !is_recovery) Stream();
-    for (int round = 0; round < 3; ++round) {
+    if (job_.attribute("load") == "stream" && !is_recovery) Stream();
+    for (int round = 0; round < 3 && !only_adds; ++round) {
       while (plan_.OneIn(3)) EditCatalogue();
       Work();
     }
-    if (job_.generation() % 3 == job_.epoch() % 3) Place();
-    if (job_.attribute("spare big") != "yes") PrefetchParts();
+    if (job_.generation() % 3 == job_.epoch() % 3 && !only_adds) Place();
+    if (job_.attribute("spare big") != "yes" && !only_adds) PrefetchParts();
     if (is_recovery) ReadEverything();
     if (fs::exists(settings_.folder / "read-back")) WriteAndReadBack();
     if (plan_.OneIn(50)) {
@@ -384,6 +385,7 @@ class Attempt {
     constexpr Call kAgain[] = {kGet, kGet, kOverwrite, kOverwrite, kWrite, kDiscard};
     ea::Range range = array.block_of(written.begin + dice.Below(written.size()));
     range.end = std::min(range.end, written.end);
+    if (dice.OneIn(6)) return Make(kScatter, array, Records(array, written, 8, dice), dice);
     if (dice.OneIn(5)) range.begin += dice.Below(range.size());
     Make(kAgain[dice.Below(std::size(kAgain))], array, {range}, dice);
   }
@@ -540,7 +542,9 @@ class Attempt {
     }
     if (job_.rank() == 0) {
       job_.set_attribute("spare big", fs::exists(settings_.folder / "spare-big") ? "yes" : "no");
-      job_.set_attribute("stream", fs::exists(settings_.folder / "stream") ? "yes" : "no");
+      std::string load = "usual";
+      std::ifstream(settings_.folder / "load") >> load;
+      job_.set_attribute("load", load);
     }
     usleep(plan_.Below(40'000));
     Event end("end");

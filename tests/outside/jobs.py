@@ -97,7 +97,7 @@ LATER_GROUPS = {
 }
 SLOWNESS = {
     "slow": ["dead_connections", "crawling_connections", "slow_link", "slow_disk",
-             "slow_processor", "kills_and_cuts_amid_slowness"],
+             "slow_processor", "lost_replies", "resend_sums", "kills_and_cuts_amid_slowness"],
     "detours": ["wipe_after_moves", "wipe_after_resends", "wipe_after_moves",
                 "blackout_and_wipe_after_moves"] * 2,
 }

@@ -1,5 +1,5 @@
 """Slowness that comes and goes, which makes writers resend their calls and move their extents,
-alone and together with other faults. The client meanwhile streams whole extents."""
+alone and beside other faults. The client meanwhile streams whole extents, or adds to sums."""
 
 import contextlib
 import json
@@ -42,18 +42,30 @@ def crawling(device, rate, matches):
     sh(f"{tc} qdisc delete dev {device[-1]} root")
 
 
-# Each spell slows one host for a few seconds, and undoes itself.
-
-
-def dead_connections(host, dice):
-    chosen = busiest_connections(host)[:dice.randint(1, 3)]
+def dropping(chosen):
+    """A firewall's rules for what comes in on these connections, and for what goes out."""
     outgoing = "; ".join(f"ip daddr {peer} tcp sport {own} tcp dport {port} drop"
                          for own, peer, port in chosen)
     incoming = "; ".join(f"ip saddr {peer} tcp dport {own} tcp sport {port} drop"
                          for own, peer, port in chosen)
-    # With one direction left, a request is carried out and only its reply is lost.
+    return incoming, outgoing
+
+
+# Each spell slows one host for a few seconds, and undoes itself.
+
+
+def dead_connections(host, dice):
+    incoming, outgoing = dropping(busiest_connections(host)[:dice.randint(1, 3)])
     with host.firewall(*dice.choice([(incoming, outgoing), (incoming, ""), ("", outgoing)])):
         time.sleep(dice.uniform(0.5, 1.5) * TIMEOUT)
+
+
+def lost_replies(host, dice):
+    """Requests on half of the host's connections are carried out, and it hears nothing back."""
+    dialled = [(own, peer, port) for own, peer, port in busiest_connections(host)
+               if int(port) <= PORT + 30 and dice.random() < 0.5]
+    with host.firewall(dropping(dialled)[0]):
+        time.sleep(0.5 * TIMEOUT)
 
 
 def crawling_connections(host, dice):
@@ -73,7 +85,7 @@ def slow_link(host, dice):
 
 
 def slow_disk(host, dice):
-    """It stalls a few times, or so often that its host loses weight and writes elsewhere."""
+    """It stalls a few times, or so often that its host loses weight."""
     times, longest = dice.choice([(dice.randint(1, 3), 0.8), (16, 0.25)])
     for _ in range(times):
         stall = dice.uniform(0.55, 1) * longest * TIMEOUT
@@ -88,11 +100,12 @@ def slow_processor(host, dice):
         time.sleep(0.01)
 
 
-SPELLS = [dead_connections, crawling_connections, slow_link, slow_disk, slow_processor]
+SPELLS = [dead_connections, lost_replies, crawling_connections, slow_link, slow_disk,
+          slow_processor]
 
 
 @contextlib.contextmanager
-def slowness(cluster, hosts, spells=(*SPELLS, slow_link, slow_disk)):
+def slowness(cluster, hosts, spells, load="stream"):
     """Spells strike `hosts` in turn, and two at once if the job has five hosts or more."""
     is_over, errors = threading.Event(), []
 
@@ -109,7 +122,7 @@ def slowness(cluster, hosts, spells=(*SPELLS, slow_link, slow_disk)):
     threads = [threading.Thread(target=strike, daemon=True,
                                 args=(hosts[lane::lanes], random.Random(cluster.random.random())))
                for lane in range(lanes)]
-    (cluster.folder / "stream").touch()
+    (cluster.folder / "load").write_text(load)
     for thread in threads:
         thread.start()
     try:
@@ -147,6 +160,15 @@ AIMED.update({spell.__name__: only(spell) for spell in SPELLS})
 
 
 @aimed
+def resend_sums(cluster, *hosts):
+    """No value may count twice. The next recovery reads them all."""
+    with slowness(cluster, hosts, [lost_replies], load="sums"):
+        time.sleep(12 * TIMEOUT)
+    cluster.await_commits()
+    wipe(cluster, hosts[0])
+
+
+@aimed
 def wipe_after_moves(cluster, victim, *others):
     with slowness(cluster, others, [slow_link, slow_disk]):
         await_detour(cluster, "moves")
@@ -175,7 +197,7 @@ def blackout_and_wipe_after_moves(cluster, *hosts):
 @aimed
 def kills_and_cuts_amid_slowness(cluster, victim, *others):
     """The victim may be a writer, the source of a move's copies, or their taker."""
-    with slowness(cluster, others):
+    with slowness(cluster, others, [*SPELLS, slow_link, slow_disk]):
         for _ in range(2):
             linger(cluster, 3 * TIMEOUT)
             kill_worker(cluster, victim)

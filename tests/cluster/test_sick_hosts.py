@@ -44,7 +44,7 @@ def test_a_root_and_etcd_leader_is_out_while_its_link_is_narrow(make_hosts, star
     wait_until(lambda: status()["epoch"] > 2, "the first commits")
     with hosts.narrow_link(0, 2):
         wait_until(lambda: [(sick, "link")] == [
-            (each["machine"], each["part"]) for each in status()["awaited"][:1]], "the wait to show")
+            (each["machine"], each["part"]) for each in status()["awaited"][:1]], "the wait")
         wait_until(lambda: shows("out", 2), "the host to be taken out")
         wait_until(lambda: hosts.leads_etcd(1) or hosts.leads_etcd(2), "another leader")
         assert f"{sick}: its link" in start("status", "--dir", hosts.folder(1)).succeeds().stdout

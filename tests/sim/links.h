@@ -42,6 +42,9 @@ class Links {
   /// No write from another machine arrives at this one before that time, on any connection.
   Duration& writes_held_until(MachineId machine) { return writes_held_until_[machine]; }
 
+  /// Until that time the machine's kernel stands still, and acknowledges nothing.
+  Duration& frozen_until(MachineId machine) { return frozen_until_[machine]; }
+
   bool reaches(MachineId from, MachineId to) const;
   bool can_connect(MachineId from, MachineId to) const;
   bool is_too_large(MachineId from, MachineId to, size_t bytes) const;
@@ -59,6 +62,7 @@ class Links {
   std::map<MachineId, Sickness> sicknesses_;
   std::map<MachineId, Duration> busy_until_;
   std::map<MachineId, Duration> writes_held_until_;
+  std::map<MachineId, Duration> frozen_until_;
 };
 
 }  // namespace epocharray::sim

@@ -137,7 +137,8 @@ std::optional<Flow> SimSocket::flow() const {
     return std::nullopt;
   Flow flow{number_, address_, traffic_class_, predecessor_};
   flow.sent_bytes = peer_->read_bytes_ + peer_->incoming_bytes_;
-  flow.acknowledged_bytes = peer_->arrived_bytes();
+  const bool is_frozen = world_.now() < links_.frozen_until(remote_machine_);
+  flow.acknowledged_bytes = is_frozen ? peer_->read_bytes_ : peer_->arrived_bytes();
   flow.received_bytes = arrived_bytes();
   flow.is_mid_reply = !incoming_.empty() && !has_arrived(incoming_.front()) &&
                       incoming_.front().departure + kPacketTime < world_.now();

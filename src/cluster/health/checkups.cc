@@ -92,24 +92,31 @@ Task<Part> Checkups::measure() {
   co_return part;
 }
 
-/// Takes one period.
+/// Takes one period, also on a starved machine, since the round waits for all.
 Task<> Checkups::sample(Vitals& vitals) {
   const Duration step = period_of(context_.settings) / kSamplesPerPeriod;
-  for (int count = 0; count < kSamplesPerPeriod; ++count) {
+  const Time end = context_.loop.now() + period_of(context_.settings);
+  float samples = 0;
+  // The mean of the samples so far, with one more.
+  const auto with = [&samples](float mean, float value) { return mean + (value - mean) / samples; };
+  while (end - context_.loop.now() > step / 2) {
     const Time due = context_.loop.now() + step;
     co_await sleep(context_.loop, step);
-    const Duration lag = context_.loop.now() - due;
-    vitals.set_lag_s(vitals.lag_s() + seconds_in(lag) / kSamplesPerPeriod);
+    ++samples;
+    const float lag_s = seconds_in(context_.loop.now() - due);
+    vitals.set_lag_s(with(vitals.lag_s(), lag_s));
+    vitals.set_longest_lag_s(std::max(vitals.longest_lag_s(), lag_s));
     const int waiting = questions_.waiting_calls();
     most_waiting_calls_ = std::max(most_waiting_calls_, waiting);
-    const float wait = questions_.is_syncing() ? 1 : float(waiting) / float(most_waiting_calls_);
-    vitals.set_wait_share(vitals.wait_share() + wait / kSamplesPerPeriod);
-    vitals.set_longest_lag_s(std::max(vitals.longest_lag_s(), seconds_in(lag)));
-    const auto share_if = [](bool holds) { return holds ? 1.0F / kSamplesPerPeriod : 0; };
+    const bool is_syncing = questions_.is_syncing();
+    const float wait = is_syncing ? 1 : float(waiting) / float(most_waiting_calls_);
+    vitals.set_wait_share(with(vitals.wait_share(), wait));
+    vitals.set_sync_share(with(vitals.sync_share(), is_syncing ? 1 : 0));
     const Rounds::State state = questions_.state_of_round();
-    vitals.set_sync_share(vitals.sync_share() + share_if(questions_.is_syncing()));
-    vitals.set_round_share(vitals.round_share() + share_if(state != Rounds::State::between_rounds));
-    vitals.set_deciding_share(vitals.deciding_share() + share_if(state == Rounds::State::deciding));
+    vitals.set_round_share(
+        with(vitals.round_share(), state != Rounds::State::between_rounds ? 1 : 0));
+    vitals.set_deciding_share(
+        with(vitals.deciding_share(), state == Rounds::State::deciding ? 1 : 0));
   }
 }
 

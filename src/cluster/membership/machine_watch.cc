@@ -59,6 +59,18 @@ Duration MachineWatch::limit_for(const Watched& watched) const {
                   unsaved / kUnsavedTimeOverWait + peers_.roster().machines() * kWaitPerMachine);
 }
 
+/// On this host, the kernel says nothing of a pretend machine.
+bool MachineWatch::has_kernel_answered(const Watched& watched) const {
+  const Roster& roster = peers_.roster();
+  if (roster.same_host(peers_.self(), watched.worker)) return false;
+  const std::vector<Flow> flows = network_.flows();
+  const auto flow = std::ranges::find_if(flows, [&](const Flow& each) {
+    return each.traffic_class == TrafficClass::control &&
+           each.address == roster.member(watched.worker).address;
+  });
+  return flow != flows.end() && flow->acknowledged_bytes == flow->sent_bytes;
+}
+
 Task<> MachineWatch::keep_watch() {
   const Duration tick = Duration(context_.settings.failure_timeout) / kTicksPerTimeout;
   for (;;) {
@@ -74,6 +86,10 @@ Task<> MachineWatch::keep_watch() {
       if (!context_.settings.adapts_timeouts || !watched.is_asked || !watched.has_answered)
         continue;
       watched.silence += tick;
+      if (has_kernel_answered(watched)) {
+        watched.silence = {};
+        scope_.spawn(knock(watched.worker));
+      }
       // Asking before the limit opens the connections to the other watchers in good time.
       if (2 * watched.silence >= limit_for(watched) && !watched.is_confirming)
         scope_.spawn(confirm_and_accuse(watched));
@@ -83,22 +99,30 @@ Task<> MachineWatch::keep_watch() {
 
 /// A heartbeat is an empty probe, and bypasses Peers. So it ends no generation if it fails, or if
 /// it hangs on a link that the job has no other use for.
-Task<> MachineWatch::send_heartbeat(Watched& watched) {
+Task<bool> MachineWatch::probe(WorkerId worker) {
   wire::Request request;
   request.mutable_probe();
-  const Time asked = context_.loop.now();
-  watched.is_asked = true;
   Future<Network::Outcome> future(context_.loop);
   const auto pending =
-      network_.call(peers_.roster().member(watched.worker).address, TrafficClass::control,
+      network_.call(peers_.roster().member(worker).address, TrafficClass::control,
                     {.head = request.SerializeAsString()}, Buffer(), future.callback());
   const Network::Outcome outcome = co_await future.get();
+  co_return outcome.error.empty();
+}
+
+/// Gives the worker's kernel something new to acknowledge.
+Task<> MachineWatch::knock(WorkerId worker) { co_await probe(worker); }
+
+Task<> MachineWatch::send_heartbeat(Watched& watched) {
+  const Time asked = context_.loop.now();
+  watched.is_asked = true;
+  const bool has_answered = co_await probe(watched.worker);
   if (watched.has_answered) {
     patience_.note_delay(context_.loop.now() - asked);
     ++watched.answers;
     watched.time_of_answers += context_.loop.now() - asked;
   }
-  watched.has_answered = outcome.error.empty();
+  watched.has_answered = has_answered;
   watched.is_asked = false;
   watched.silence = {};
 }

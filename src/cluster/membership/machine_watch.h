@@ -14,7 +14,7 @@ namespace epocharray {
 /// each other. They wait the longer, the more a false alarm would cost.
 /// So one stalled link accuses nobody, and nor does a machine that is itself slow or
 /// cut off. Whatever this leaves in doubt is left to the failure timeout, in Peers. So is a machine
-/// of low weight.
+/// of low weight, and one whose kernel still acknowledges the heartbeats.
 ///
 /// Safety never depends on it. A false alarm costs an abort.
 class MachineWatch {
@@ -49,7 +49,10 @@ class MachineWatch {
   WorkerId watcher_of(int machine, int turn) const;
 
   Duration limit_for(const Watched& watched) const;
+  bool has_kernel_answered(const Watched& watched) const;
   Task<> keep_watch();
+  Task<bool> probe(WorkerId worker);
+  Task<> knock(WorkerId worker);
   Task<> send_heartbeat(Watched& watched);
   Task<> confirm_and_accuse(Watched& watched);
   Task<> ask(WorkerId watcher, int machine, int& confirmations);

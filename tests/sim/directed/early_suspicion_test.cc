@@ -87,7 +87,7 @@ TEST(EarlySuspicion, AMachineThatHearsNobodyAccusesNobody) {
 TEST(EarlySuspicion, StallsThatGrowSlowlyAreNoAlarm) {
   Counts counts = with_defaults({1, 1, 1, 1}, computing_for(18s), [](Script& script) {
     for (const Duration stall : {500ms, 1200ms, 3000ms, 4000ms}) {
-      script.faults.pause(any_machine(script).nodes, stall);
+      script.faults.freeze(any_machine(script), stall);
       script.cluster.world.run_for(stall + 2s);
     }
   });
@@ -96,7 +96,7 @@ TEST(EarlySuspicion, StallsThatGrowSlowlyAreNoAlarm) {
 
 TEST(EarlySuspicion, AMachineThatWakesBeforeTheNextCommitKeepsItsCopies) {
   Counts counts = with_defaults({2, 2, 2, 2}, computing_for(8s), [](Script& script) {
-    script.faults.pause(any_machine(script).nodes, 3s);
+    script.faults.freeze(any_machine(script), 3s);
     EXPECT_EQ(ledger_after(script, 2s).members_size(), 6);
     EXPECT_EQ(ledger_after(script, 4s).members_size(), 8);
   });
@@ -108,7 +108,7 @@ TEST(EarlySuspicion, OnlyOneMachineIsGivenUpEarlyBetweenTwoCommits) {
   with_defaults({1, 1, 1, 1, 1}, computing_for(8s), [](Script& script) {
     script.faults.destroy(script.machine(4));
     const uint64_t generation = ledger_after(script, 3s).generation();
-    script.faults.pause(script.machine(1).nodes, 3s);
+    script.faults.freeze(script.machine(1), 3s);
     EXPECT_EQ(ledger_after(script, 5s).generation(), generation);
   });
 }
@@ -122,7 +122,7 @@ Counts pause_in_a_full_store(const std::vector<Body>& bodies) {
     Script script(scenario, bodies);
     script.run_to_epoch(1);
     script.cluster.world.run_for(1s);
-    script.faults.pause(any_machine(script).nodes, 4s);
+    script.faults.freeze(any_machine(script), 4s);
     Counts counts = script.finish();
     EXPECT_FALSE(script.was_told(ErrorKind::out_of_disk));
     return counts;

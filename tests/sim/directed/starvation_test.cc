@@ -31,7 +31,7 @@ void starve_in_turns(Script& script, Duration duration) {
     for (size_t index = (5 + 3 * turn) % 11; index < busy_until.size(); index += 11) {
       if (world.now() < busy_until[index]) continue;
       const Duration pause = random.below(750) == 0 ? random.between(100ms, 3s) : 15ms;
-      script.faults.pause(script.machine(index).nodes, pause);
+      script.faults.freeze(script.machine(index), pause);
       busy_until[index] = world.now() + pause + 1ms;
     }
   }
@@ -71,7 +71,7 @@ TEST(Starvation, APauseOfOneMachineMakesTheWatchersOfAllPatient) {
   const auto pause_two = [&] {
     for (const auto& [machine, pause] : {std::pair(5, 600ms), {8, 1700ms}}) {
       script.cluster.world.run_for(2s);
-      script.faults.pause(script.machine(machine).nodes, pause);
+      script.faults.freeze(script.machine(machine), pause);
       script.cluster.world.run_for(pause + 1s);
     }
   };
@@ -79,11 +79,23 @@ TEST(Starvation, APauseOfOneMachineMakesTheWatchersOfAllPatient) {
   script.finish();
 }
 
+TEST(Starvation, AMachineWhoseKernelAnswersIsGivenUpEarlyOnlyOnceThatStops) {
+  Script script = with_defaults(4, 1, {computing_for(20s)});
+  const auto pause = [&] {
+    script.cluster.world.run_for(1s);
+    script.faults.pause(script.machine(2).nodes, 4500ms);
+    script.cluster.world.run_for(3s);
+  };
+  EXPECT_EQ(rollbacks(script, pause), 0);
+  EXPECT_LT(time_to_give_up(script, script.machine(2)), 1s);
+  script.finish();
+}
+
 TEST(Starvation, HalfAMinuteOfWorkIsNotGivenUpForAPauseOfThreeSeconds) {
   Script script = with_defaults(4, 1, {computing_for(40s), computing_for(10s)});
   const auto pause_late = [&] {
     script.cluster.world.run_for(33s);
-    script.faults.pause(script.machine(2).nodes, 3s);
+    script.faults.freeze(script.machine(2), 3s);
     script.run_to_epoch(2);
   };
   EXPECT_EQ(rollbacks(script, pause_late), 0);

@@ -185,7 +185,7 @@ TEST(Weights, OnlyAMachineOfLowWeightGetsTheWholeFailureTimeout) {
     Passes passes(8, 3, {.adapts_timeouts = true});
     passes.slow_down([=](int machine) { return is_slow && machine == 3; });
     passes.script->run_to_epoch(1);
-    passes.script->faults.pause(passes.script->machine(3).nodes, 4s);
+    passes.script->faults.freeze(passes.script->machine(3), 4s);
     EXPECT_EQ(passes.script->finish()["early_suspicions"] > 0, !is_slow);
   }
 }

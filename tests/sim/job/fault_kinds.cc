@@ -34,6 +34,7 @@ std::vector<MachineId> everyone_else(const Blow& b) {
 
 void pause_worker(const Blow& b) { b.faults.pause(std::array{&b.node}, b.duration); }
 void pause_machine(const Blow& b) { b.faults.pause(b.machine.nodes, b.duration); }
+void freeze(const Blow& b) { b.faults.freeze(b.machine, b.duration); }
 void crash(const Blow& b) { b.faults.crash(b.node, b.duration); }
 void cut_power(const Blow& b) { b.faults.cut_power(b.machine, b.duration); }
 void cut_all_power(const Blow& b) { b.faults.cut_all_power(b.duration); }
@@ -242,7 +243,7 @@ std::vector<FaultKind> all_fault_kinds() {
       {"power_loss", outage, cut_power},
       {"total_power_loss", joint_outage, cut_all_power},
       {"worker_pause", outage, pause_worker, kMayStay},
-      {"machine_pause", outage, pause_machine, kMayStay},
+      {"machine_pause", outage, freeze, kMayStay},
       {"program_abort", outage, abort_from_program},
       {"join", outage, join},
       {"drain", joint_outage, drain},

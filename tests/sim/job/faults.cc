@@ -186,6 +186,11 @@ void Faults::pause(std::span<Node* const> nodes, Duration duration) {
   }
 }
 
+void Faults::freeze(Machine& machine, Duration duration) {
+  pause(machine.nodes, duration);
+  cluster_.links.frozen_until(machine.id) = cluster_.world.now() + duration;
+}
+
 void Faults::starve(Machine& machine, Duration turn, double part,
                     const std::function<bool()>& goes_on) {
   if (!goes_on() || cluster_.is_finished()) return;

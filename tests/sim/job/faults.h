@@ -55,6 +55,8 @@ class Faults {
   bool is_reopening_twice() const { return is_reopening_twice_; }
 
   void pause(std::span<Node* const> nodes, Duration duration);
+  /// Pauses its kernel too, as a hypervisor does.
+  void freeze(Machine& machine, Duration duration);
   /// The machine's workers run for only a part of each `turn`, as under a hypervisor or a quota,
   /// while `goes_on` is true.
   void starve(Machine& machine, Duration turn, double part, const std::function<bool()>& goes_on);

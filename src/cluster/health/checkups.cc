@@ -170,7 +170,10 @@ uint64_t Checkups::network_bytes() const {
 Task<> Checkups::decide(Part& all) {
   const Comparison machines(all);
   Decision decision;
-  *decision.mutable_weights() = scales_->weigh(all);
+  std::vector<float> of_heartbeats(machines.machines());
+  for (int machine = 0; machine < machines.machines(); ++machine)
+    of_heartbeats[machine] = machines.slowdown_of_heartbeats(machine);
+  *decision.mutable_weights() = scales_->weigh(all, of_heartbeats);
   if (std::exchange(epoch_, peers_.stamp().epoch) != peers_.stamp().epoch) {
     unsaved_periods_ = 0;
     waiting_periods_ = 0;

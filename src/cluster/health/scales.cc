@@ -41,7 +41,7 @@ constexpr float kBusyDiskShare = 0.6;
 /// A processor is starved if its timers fire so much later than usual, and than this.
 constexpr float kLagOverUsual = 2.5;
 constexpr float kLeastUsualLagSeconds = 0.006;
-constexpr float kVotesOfLag = 2;
+constexpr float kVotesOfSymptom = 2;
 
 float usual_lag_s_of(const Part& all) {
   std::vector<float> lags_s;
@@ -156,6 +156,24 @@ std::vector<Scales::Evidence> Scales::compare_with_usual(const Part& all) {
   return evidence;
 }
 
+void Scales::add_symptom(Evidence& news, float slowdown) {
+  const float by_calls = news.votes > 0 ? news.log_slowdown / news.votes : 0;
+  news.votes += kVotesOfSymptom;
+  news.log_slowdown = news.votes * std::max(by_calls, std::log(std::min(slowdown, kMostSlowdown)));
+  news.witnesses = std::max(news.witnesses, kVotesOfSymptom);
+  news.is_late = true;
+}
+
+/// A slow link answers the few calls that it still gets almost in time, so its weight would settle
+/// too high. Its heartbeats show that it is full even so.
+void Scales::heed_heartbeats(std::span<const float> slowdowns, std::span<Evidence> evidence) const {
+  for (size_t machine = 0; machine < slowdowns.size(); ++machine) {
+    const float known = std::exp(machines_[machine].log_slowdown);
+    if (known > kToleratedCallSlowdown && slowdowns[machine] > kToleratedCallSlowdown)
+      add_symptom(evidence[machine], std::max(known, slowdowns[machine]));
+  }
+}
+
 /// A machine that everybody reads from answers late too. But it carries as much as others do at
 /// their best, and that bounds its slowdown.
 void Scales::excuse_busy_machines(const Part& all, std::span<Evidence> evidence) {
@@ -209,21 +227,16 @@ void Scales::update(Machine& machine, const Evidence& news, bool is_job_busy, bo
   if (weight == 1) machine.falls *= kMemoryOfFalls;
 }
 
-WeightList Scales::weigh(const Part& all) {
+WeightList Scales::weigh(const Part& all, std::span<const float> of_heartbeats) {
   if (all.vitals_size() != roster_.machines()) throw Malformed("vitals");
   std::vector<Evidence> evidence = compare_with_usual(all);
+  heed_heartbeats(of_heartbeats, evidence);
   excuse_busy_machines(all, evidence);
   // A starved processor shows by its own timers, even while its machine gets few calls.
   const float usual_lag_s = usual_lag_s_of(all);
   for (const Vitals& vitals : all.vitals()) {
-    if (!lags(vitals, usual_lag_s)) continue;
-    const float slowdown = std::min(vitals.lag_s() / usual_lag_s, kMostSlowdown);
-    Evidence& news = evidence[vitals.machine()];
-    const float by_calls = news.votes > 0 ? news.log_slowdown / news.votes : 0;
-    news.votes += kVotesOfLag;
-    news.log_slowdown = news.votes * std::max(by_calls, std::log(slowdown));
-    news.witnesses = std::max(news.witnesses, kVotesOfLag);
-    news.is_late = true;
+    if (lags(vitals, usual_lag_s))
+      add_symptom(evidence[vitals.machine()], vitals.lag_s() / usual_lag_s);
   }
   find_slow_parts(all, evidence);
   const auto do_most_have = [&](float Evidence::*votes) {

@@ -37,7 +37,8 @@ class Scales {
   Scales(const Roster& roster, const WeightList& inherited);
 
   /// Takes the merged parts of all workers for one period, and returns the weights below 1.
-  WeightList weigh(const Part& all);
+  /// `of_heartbeats` has the slowdowns of each machine's heartbeats, if those are known.
+  WeightList weigh(const Part& all, std::span<const float> of_heartbeats = {});
 
  private:
   struct Machine {
@@ -59,6 +60,8 @@ class Scales {
   };
 
   std::vector<Evidence> compare_with_usual(const Part& all);
+  void heed_heartbeats(std::span<const float> slowdowns, std::span<Evidence> evidence) const;
+  static void add_symptom(Evidence& news, float slowdown);
   void excuse_busy_machines(const Part& all, std::span<Evidence> evidence);
   static void update(Machine& machine, const Evidence& news, bool is_job_busy, bool is_job_writing);
   void find_slow_parts(const Part& all, std::span<const Evidence> evidence);

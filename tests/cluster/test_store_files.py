@@ -79,7 +79,7 @@ def test_ls_and_verify_change_nothing(store):
     before = fingerprint(store.path)
     listing = store.command("ls", "--json").succeeds().result()
     assert listing["arrays"] == [{"name": "kept", "records": WORDS, "record_bytes": 8, "type": "<u8",
-                                  "derived": False,
+                                  "derived": False, "relies_on_input": False,
                                   "bytes": 8 * WORDS, "bytes_in_written_extents": 8 * WORDS}]
     assert listing["attributes"] == {"written by": "the test"}
     assert [listing[key] for key in ("workers", "machines", "copies", "epoch")] == [6, 3, 2, 3]

@@ -217,8 +217,12 @@ epocharray.match(job, "points.npy", radius=0.5, output="pairs.npy")
 """
 
 
-@pytest.mark.parametrize("ballast_mib", [0, 32], ids=["in the search", "in the sort"])
-def test_a_search_that_ran_out_of_disk_can_be_called_again(start, folder, ballast_mib):
+@pytest.mark.parametrize(
+    "relies, ballast_mib",
+    [("0", 0), ("0", 32), ("1", 0), ("1", 34), ("1", 37)],
+    ids=["in the search", "in the sort", "one copy, search", "one copy, sort", "one copy, load"],
+)
+def test_a_search_that_ran_out_of_disk_can_be_called_again(start, folder, relies, ballast_mib):
     lattice = np.indices((60, 60, 60)).reshape(3, -1).T
     points = lattice + np.random.default_rng(1).random(lattice.shape) / 9
     points[7] = points[5]
@@ -226,7 +230,7 @@ def test_a_search_that_ran_out_of_disk_can_be_called_again(start, folder, ballas
     (folder / "ballast").write_text(str(ballast_mib))
     job = start("run", "--workers", 2, "--machines", 2, "--cache", "12MiB", "--threads", 1,
                 "--disk", "40MiB", "--dir", "store", "--", sys.executable, "-c", RETRIES,
-                env=ENVIRONMENT)
+                env=ENVIRONMENT | {"EPOCHARRAY_RELY_ON_INPUT": relies})
     assert f"had searched: {ballast_mib == 0}" in job.succeeds().stdout
     assert np.load(folder / "pairs.npy")[["row", "reference_row"]].tolist() == [(5, 7)]
 

@@ -11,7 +11,10 @@ namespace {
 
 using epocharray::detail::InputRecipe;
 
-/// With 1, jobs on several hosts rely on their input too, and with 0 no job does.
+/// With 0 no job relies on its input. With 1, jobs on several hosts do so too, and the main job
+/// sends a sixth less. That is off because a slow host holds up the readers and writers of its only
+/// copies, and because a host may serve the input. Turn it on where the hosts are alike, and the
+/// input outlasts each of them (journal/one-copy.md).
 constexpr char kRelyOnInput[] = "EPOCHARRAY_RELY_ON_INPUT";
 constexpr char kDigests[] = "digests";
 constexpr std::uint64_t kSampledBlocks = 16;

@@ -9,3 +9,7 @@
 **spent-blocks.patch**, on 812db716, evicts the blocks that lie near none of a pass's remaining points. Its guesses are too often wrong ([step-reads.md](../step-reads.md)).
 
 **longer-rehearsal.patch** asks earlier for the distant nodes of a step's batches and arrivals. It spares a tenth of the blocking reads ([step-reads.md](../step-reads.md)).
+
+**search-sieve.patch** finds a query's last few neighbours in flat loops without branches. It is no faster ([search-by-leaf.md](../search-by-leaf.md)).
+
+**gravity-warmer.patch** has the loop over pairs prefetch what the next leaf needs, and **gravity-pipeline.patch** takes each distance a few pairs ahead. They gain at most 2% ([leaner-gravity.md](../leaner-gravity.md)). No test has run with these three.

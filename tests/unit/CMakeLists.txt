@@ -45,7 +45,7 @@ ea_test(file_checksum_test SOURCES dataflow/formats/file_checksum_test.cc DEPEND
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)
 ea_test(remainders_test SOURCES trees/remainders_test.cc DEPENDS ea_pairs)
 ea_test(pace_test COMPUTES SOURCES trees/gravity/forecast_test.cc trees/gravity/leapfrog_test.cc
-        trees/gravity/pace_test.cc DEPENDS ea_gravity)
+        trees/gravity/pace_test.cc trees/gravity/save_clock_test.cc DEPENDS ea_gravity)
 ea_test(force_log_test SOURCES trees/force_log_test.cc DEPENDS ea_gravity)
 ea_test(tiles_test COMPUTES SOURCES trees/tiles_test.cc DEPENDS ea_fof ea_pairs)
 ea_test(sort_plan_test SOURCES trees/sort_plan_test.cc trees/halo_readers_test.cc

@@ -18,7 +18,7 @@ A trace of when each host began and ended each item showed that the job no longe
 | A save is overdue after √(2 × its cost × 600 s), within 30 and 180 s. A cost above 2 s is remembered for the next loop. | `is_overdue`, `SaveGate` |
 | A replica of low weight is left after 0.5 s in place of 2. So is the writer's own disk. Such a machine relays no blocks. | `Flights`, `Routes`, `BlockServer` |
 | The backlog follows the writer's own rate, and not the time for which one late replica holds it up. | `Writer::is_at_own_limit` |
-| A scattered read takes few more blocks from an owner than from a backup. A thief that has found items does not wait for the slowest answer. | `ScatteredReads::spread`, `WorkQueue::poll` |
+| A scattered read takes few more blocks from an owner than from a backup, and turns to the other replica after a second. A thief that has found items does not wait for the slowest answer. | `ScatteredReads`, `WorkQueue::poll` |
 
 **Why CPU time, and not the time of items.** Items differ in size, and one of 10 s tells only when it ends. The pace does not depend on the size, and also says how much of an item is done.
 Linux leaves stolen time out of a thread's CPU time if it has `CONFIG_PARAVIRT_TIME_ACCOUNTING`. Without that, only the weights show a starved machine.
@@ -50,11 +50,11 @@ In the simulator, which has the weights and the thieves but not the pace, one ma
 
 One run, before the last row above, the new interval and the spreading of scattered reads. While work flowed, the cores were idle for 10 to 15%, and nothing was rolled back in the load and the sort.
 
-- **Each save in a loop left the cores idle for about 12 s,** where the rule had reckoned 1 to 3. It had used the mean wait for a thread, but all wait for the last of 1,600, and then for the slowest of 400 disks.
+- **Each save in a loop left the cores idle for about 12 s,** where the rule had reckoned 1 to 3. It had used the mean wait for a thread, but all wait for the last of many hundreds, and then for the slowest of 400 disks.
   Getting ready did not cure that: among 400 workers that have gone on, another is slow. Hence the longer interval, and the factor ln(threads / 16) for a job's first save.
-- **The sort's tail ran at half pace for 45 s,** and single calls waited up to 15 s for one disk. A stolen bucket is thousands of pieces on its home's disk, and up to 72 threads steal from one machine. Hence the spreading.
+- **The sort's tail ran at half pace for 45 s,** and single calls waited up to 15 s for one disk. A stolen bucket is thousands of pieces on its home's disk, 18 machines steal from it, and such reads had no hedge. About 15% of the buckets were stolen. Hence the spreading, and the hedge.
 
-Neither cure has been measured on 400 machines.
+None of these cures has been measured on 400 machines.
 
 ## Wrong guesses
 
@@ -71,6 +71,6 @@ Neither cure has been measured on 400 machines.
 2. **A save is still a barrier.** It would cost little only if the work of the next epoch could go on during the drain and the commit.
 3. An item is handed back only at a safepoint. Behind a slow link one read can take 10 s and more, and what an item has written must still leave. That is the load's tail in `link`, and most of what `moving` loses.
 4. A stolen bucket is still written to its home, unless that has a low weight.
-5. The weights are noise while the job makes few calls: 133 of 400 machines were below 0.25 between the load and the sort.
+5. The weights seem to be noise while the job makes few calls: up to 133 of 400 machines were below 0.25 between the load and the sort.
 6. The `Outbox` waits for all replicas of a batch, and parts can't move. The main job has few. A replaced connection keeps its buffers at the peer until its reset arrives.
 7. The simulator's loop has neither the pace nor the getting ready. Both are hints, and have tests through `LongLoop` on real workers.

@@ -66,6 +66,7 @@ class PartsRequest {
   /// `is_checkout` lets the replica decline a hot block, which is better fetched whole.
   PartsRequest(WorkerId replica, uint32_t block_bytes, bool is_checkout);
 
+  WorkerId replica() const { return replica_; }
   bool has_room_for(const IntervalSet& bytes) const;
   void add(BlockId block, const IntervalSet& bytes);
 

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxParallelReads = 64;
 constexpr size_t kMaxBytesUnderWay = 4 << 20;
 constexpr uint32_t kBlocksBeforeSpreading = 32;
+constexpr Duration kLeastPatienceForParts = std::chrono::seconds(1);
 
 IntervalSet bytes_of(std::span<const WantedBytes> segments) {
   IntervalSet bytes;
@@ -136,7 +137,10 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
       if (batch && !batch->request.has_room_for(bytes)) {
         ends_burst = start(copy_parts(*std::exchange(batch, std::nullopt)));
       }
-      if (!batch) batch = Batch{PartsRequest(replica, block_bytes_, false)};
+      if (!batch) {
+        batch = Batch{.request = PartsRequest(replica, block_bytes_, false),
+                      .may_turn_elsewhere = !peers_.roster().same_machine(replica, peers_.self())};
+      }
       batch->request.add(block, bytes);
       batch->blocks.push_back(segments);
     }
@@ -161,8 +165,42 @@ Task<> ScatteredReads::copy_whole(Segments segments) {
   co_await copying.done();
 }
 
+/// The same parts, by the blocks' other replicas. Empty unless each block has one that is as good.
+std::map<WorkerId, ScatteredReads::Batch> ScatteredReads::from_other_replicas(
+    const Batch& batch) const {
+  std::map<WorkerId, Batch> others;
+  for (const Segments segments : batch.blocks) {
+    const WorkerId other = fetcher_.equal_of(segments[0].block, batch.request.replica());
+    if (other == WorkerId::none) return {};
+    Batch& its =
+        others.try_emplace(other, Batch{PartsRequest(other, block_bytes_, false)}).first->second;
+    its.request.add(segments[0].block, bytes_of(segments));
+    its.blocks.push_back(segments);
+  }
+  return others;
+}
+
+/// A read of many pieces needs many machines, and one of those may stall. But if this machine's own
+/// link or processor is slow, all answers are late.
 Task<> ScatteredReads::copy_parts(Batch batch) {
-  co_await batch.request.send(context_, peers_);
+  std::map<WorkerId, Batch> others;
+  {
+    TaskGroup sending(context_.loop);
+    sending.spawn(batch.request.send(context_, peers_));
+    if (batch.may_turn_elsewhere) {
+      const Duration delay = fetcher_.hedge_delay(batch.blocks[0][0].block);
+      const bool is_in_time = co_await sending.wait_for(std::max(delay, kLeastPatienceForParts));
+      if (!is_in_time && !peers_.machine_of(peers_.self()).is_poor_relay())
+        others = from_other_replicas(batch);
+    }
+    if (others.empty()) co_await sending.wait();
+  }
+  if (!others.empty()) {
+    context_.counters.add(Counter::slow_parts);
+    TaskGroup reads(context_.loop);
+    for (auto& [replica, other] : others) reads.spawn(copy_parts(std::move(other)));
+    co_return co_await reads.wait();
+  }
   for (size_t position = 0; position < batch.blocks.size(); ++position) {
     if (const std::byte* packed = batch.request.bytes_of(position)) {
       hand_out(batch.blocks[position], packed);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "data/fetch/parts.h"
@@ -53,12 +54,14 @@ class ScatteredReads {
   struct Batch {
     PartsRequest request;
     std::vector<Segments> blocks;
+    bool may_turn_elsewhere = false;
   };
 
   WorkerId part_source(BlockId block, size_t bytes);
   std::vector<Segments> sort_into_blocks(std::vector<WantedBytes>& wanted);
   WorkerId spread(BlockId block, WorkerId nearest, std::span<uint32_t> blocks_asked) const;
   Task<> copy_whole(Segments segments);
+  std::map<WorkerId, Batch> from_other_replicas(const Batch& batch) const;
   Task<> copy_parts(Batch batch);
   Task<std::vector<std::byte>> fetch_part(BlockId block, Interval bytes);
   Task<std::vector<std::byte>> await_part(std::shared_ptr<PrefetchedParts::Part> part,

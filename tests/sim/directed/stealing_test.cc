@@ -53,21 +53,44 @@ TEST(Stealing, AThiefThatHasFoundItemsDoesNotWaitForTheSlowestAnswer) {
   EXPECT_LT(ends[0], 5 * kItemTime);
 }
 
-TEST(Stealing, ThePiecesOfOneOwnerAreReadFromItsBackupsToo) {
-  constexpr uint64_t kExtents = 14;
-  const Body fill = [](Client& client) -> Task<> {
+/// Worker 1 reads a piece of each block of the extents that worker 0 owns.
+struct StolenPieces {
+  static constexpr uint64_t kExtents = 14;
+
+  static Task<> fill(Client& client) {
     co_await create(client, 8 * kExtents * kExtentBytes);
     const Range own{0, kExtents * kExtentBytes};
     if (client.rank_info().rank == 0) co_await client.put(kArray, own);
-  };
-  const Body read_pieces = [](Client& client) -> Task<> {
+  }
+
+  Task<> read(Client& client) {
+    if (client.rank_info().rank != 1) co_return;
     std::vector<Range> pieces;
     for (uint64_t at = 0; at < kExtents * kExtentBytes; at += kBlockBytes)
       pieces.push_back({at, at + 8});
-    if (client.rank_info().rank == 1) co_await client.get_scattered(kArray, std::move(pieces));
-  };
-  Script script(Scenario{.machines = std::vector(8, 1)}, {fill, read_pieces, do_nothing});
-  EXPECT_GT(script.finish()["owners_avoided"], kExtents * kExtentBlocks / 2);
+    co_await sleep(client.loop(), 200ms);
+    const Time began = client.loop().now();
+    co_await client.get_scattered(kArray, std::move(pieces));
+    time = client.loop().now() - began;
+  }
+
+  Duration time{};
+  Script script{Scenario{.machines = std::vector(8, 1), .failure_timeout = 20s},
+                {fill, [this](Client& client) { return read(client); }, do_nothing}};
+};
+
+TEST(Stealing, ThePiecesOfOneOwnerAreReadFromItsBackupsToo) {
+  StolenPieces pieces;
+  EXPECT_GT(pieces.script.finish()["owners_avoided"], StolenPieces::kExtents * kExtentBlocks / 2);
+}
+
+TEST(Stealing, PiecesComeFromTheOtherReplicaIfOneStalls) {
+  StolenPieces pieces;
+  pieces.script.run_to_epoch(1);
+  pieces.script.cluster.world.run_for(100ms);
+  pieces.script.faults.pause(pieces.script.machine(4).nodes, 5s);
+  EXPECT_GT(pieces.script.finish()["slow_parts"], 0);
+  EXPECT_LT(pieces.time, 2s);
 }
 
 }  // namespace

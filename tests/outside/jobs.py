@@ -101,6 +101,9 @@ SLOWNESS = {
     "detours": ["wipe_after_moves", "wipe_after_resends", "wipe_after_moves",
                 "blackout_and_wipe_after_moves"] * 2,
 }
+# Slow hosts leave their items to others, or hand them back.
+PACE = ["slow_processor", "kills_and_cuts_amid_slowness", "slow_link", "overlap_saves",
+        "slow_processor", "kills_and_cuts_amid_slowness"]
 
 
 def random_jobs(first_seed):
@@ -128,6 +131,7 @@ def aimed_jobs(seed):
     jobs += [Job("aimed-answer-small", 0, "small", ["kill_rank_0s_workers_once_they_have_left"])]
     jobs += [Job(f"aimed-{group}-{shape}", 0, shape, faults) for group, faults in SLOWNESS.items()
              for shape in ("three", "four", "five", "eight")]
+    jobs += [Job(f"aimed-pace-{shape}", 0, shape, PACE) for shape in ("passes_five", "passes_lean")]
     return [job._replace(seed=seed + 100 + n) for n, job in enumerate(jobs)]
 
 

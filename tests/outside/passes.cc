@@ -12,8 +12,9 @@ namespace outside {
 namespace {
 
 constexpr uint64_t kItems = 120;
-// Counters that show whether items overlapped saves and aborts.
-constexpr std::string_view kPaths[] = {"items_kept", "reads_during_syncs", "loads_held_for_commit"};
+// Counters that show whether items overlapped saves and aborts, or were handed back.
+constexpr std::string_view kPaths[] = {"items_kept", "reads_during_syncs", "loads_held_for_commit",
+                                       "items_handed_back"};
 
 // What the loop saves.
 struct State {
@@ -82,6 +83,7 @@ class Passes {
   ea::Items Describe() const {
     ea::Items items{kItems};
     items.by_machine = state_.step % 3 == 1;
+    items.may_hand_back = fs::exists(settings_.folder / "load");  // From the first slowness on.
     if (state_.step % 3 == 2) {
       items.home = [&](uint64_t item) { return from_.home_of(item * item_bytes_); };
     }

@@ -15,7 +15,7 @@ A trace of when each host began and ended each item showed that the job no longe
 | It begins an item only while each thread has 1.5 (*s* − 1) more items waiting. So a slow worker works early in a loop, and shows there whether it has recovered. | `Outlook::is_behind` |
 | An item is handed back once its rest would take two rounds longer than the loop. If it has written nothing in this epoch, thieves can have it at once. | `LongLoop::hand_back`, `WorkQueue::put_back` |
 | Before a save all pause, and poll until all are ready. One that has waited longer than it needs to get ready goes on meanwhile. | `LongLoop::get_ready` |
-| A save is overdue after √(2 × its cost × 600 s), within 30 and 180 s. A cost above 2 s is remembered for the next loop. | `is_overdue`, `SaveGate` |
+| A save is overdue after √(2 × its cost × 600 s), within 30 and 180 s. A cost above 2 s is remembered for later loops, unless their items mostly overlap saves. | `is_overdue`, `SaveGate` |
 | A replica of low weight is left after 0.5 s in place of 2. So is the writer's own disk. Such a machine relays no blocks. | `Flights`, `Routes`, `BlockServer` |
 | The backlog follows the writer's own rate, and not the time for which one late replica holds it up. | `Writer::is_at_own_limit` |
 | A scattered read takes few more blocks from an owner than from a backup, and turns to the other replica after a second. A thief that has found items does not wait for the slowest answer. | `ScatteredReads`, `WorkQueue::poll` |
@@ -48,10 +48,12 @@ In the simulator, which has the weights and the thieves but not the pace, one ma
 
 ## On 400 machines
 
-One run, before the last row above, the new interval and the spreading of scattered reads. While work flowed, the cores were idle for 10 to 15%, and nothing was rolled back in the load and the sort.
+One run, before the last row above, the new interval and the spreading of scattered reads. It took 738 s, or 1.17 par, with right answers and no rollback but for the destroyed machine. The cores were idle for 32% of the time, but only for 10 to 15% while work flowed.
 
-- **Each save in a loop left the cores idle for about 12 s,** where the rule had reckoned 1 to 3. It had used the mean wait for a thread, but all wait for the last of many hundreds, and then for the slowest of 400 disks.
+- **Each save in the load and the sort left the cores idle for about 12 s,** where the rule had reckoned 1 to 3. It had used the mean wait for a thread, but all wait for the last of many hundreds, and then for the slowest of 400 disks.
   Getting ready did not cure that: among 400 workers that have gone on, another is slow. Hence the longer interval, and the factor ln(threads / 16) for a job's first save.
+  A step's saves cost only 1 to 4 s, since its items overlap them. So a step does not inherit the sort's cost: it would hardly save at all, and a failure would lose minutes.
+- **Each step ended with 12 to 20 s of idle cores.** In two of three a save came just before, which may have been for items that were handed back for no reason (see below).
 - **The sort's tail ran at half pace for 45 s,** and single calls waited up to 15 s for one disk. A stolen bucket is thousands of pieces on its home's disk, 18 machines steal from it, and such reads had no hedge. About 15% of the buckets were stolen. Hence the spreading, and the hedge.
 
 None of these cures has been measured on 400 machines.

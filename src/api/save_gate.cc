@@ -327,9 +327,7 @@ void SaveGate::enter_as_saver() { t_is_saver = true; }
 
 void SaveGate::begin_phase() {
   const Lock lock(mutex_);
-  const bool stays_dear =
-      state_ != State::closed && times_.last_wait_s > kDearSaveSeconds * double(threads_.size());
-  times_ = {.last_wait_s = stays_dear ? times_.last_wait_s : 0};
+  times_ = {};
   is_saver_hurried_ = false;
   for (Thread& thread : threads_) {
     if (state_ == State::closed && thread.is_waiting && !thread.has_run_out) {
@@ -338,6 +336,10 @@ void SaveGate::begin_phase() {
     }
     // No thread holds the gate, so none is writing. What they wrote before has been committed.
     thread.has_written_in_epoch = thread.has_run_out = false;
+  }
+  if (state_ == State::closed) {
+    const bool was_dear = times_.last_wait_s > kDearSaveSeconds * double(threads_.size());
+    dear_wait_s_ = was_dear ? times_.last_wait_s : 0;
   }
   state_ = State::open;
   pause_at_ = Time::max();
@@ -471,6 +473,9 @@ SaveGate::Times SaveGate::times() const {
     times.held_s += held_s;
     times.held_squared_s += held_s * held_s;
   }
+  // Items that mostly overlap saves wait far less than those of an earlier loop may have.
+  if (2 * times.held_s > times.phase_s)
+    times.last_wait_s = std::max(times.last_wait_s, dear_wait_s_);
   return times;
 }
 

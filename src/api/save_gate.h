@@ -208,6 +208,7 @@ class SaveGate {
   Time end_items_at_ = Time::max();
   Time phase_began_;
   Times times_;
+  double dear_wait_s_ = 0;  // For the latest save of any loop, if that took long.
   std::exception_ptr error_;
 };
 

@@ -41,6 +41,10 @@ class SaveGateTest : public testing::Test {
     return kept;
   }
   void finish() { EXPECT_TRUE(gate.wait_until(std::chrono::steady_clock::now() + 60s)); }
+  void end() {
+    gate.end_loop();
+    threads_.clear();
+  }
   /// Waits until an item has met the abort, as the saver does.
   void stop() {
     EXPECT_THROW(finish(), Abort);
@@ -281,6 +285,31 @@ TEST_F(SaveGateTest, OnlyACleanItemIsHandedBackAndItMayNotWriteAfterwards) {
   for (int thread = 0; thread < 4; ++thread) gate.set_hand_back(thread, true);
   told.count_down();
   finish();
+}
+
+TEST_F(SaveGateTest, ADearSaveCountsInALaterLoopUnlessThatOverlapsItsSaves) {
+  const auto wait_s_of_loop = [&](bool overlaps, Duration save) {
+    std::atomic<bool> has_begun = false, is_over = false;
+    const Item work = [&] {
+      for (has_begun = true; !is_over; std::this_thread::sleep_for(1ms)) SaveGate::safepoint();
+    };
+    start({[&] { overlaps ? SaveGate::overlap(work) : work(); }});
+    while (!has_begun) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(3s * gate.times().phase_s + 20ms);
+    if (save > 0s) {
+      gate.close();
+      std::this_thread::sleep_for(save);
+      gate.begin_phase();
+    }
+    const double wait_s = gate.times().last_wait_s;
+    is_over = true;
+    finish();
+    end();
+    return wait_s;
+  };
+  EXPECT_GT(wait_s_of_loop(false, 2100ms), 2);
+  EXPECT_EQ(wait_s_of_loop(true, 0s), 0);
+  EXPECT_GT(wait_s_of_loop(false, 0s), 2);
 }
 
 TEST_F(SaveGateTest, NorWithADescribeThatTakesThatLock) {

@@ -181,8 +181,9 @@ TEST(Driven, ASlowMachineHandsBackItsItem) {
     if (parameter("WRITES")) Phase::repeatable([&] { marks.set(item, job.rank() + 1); });
     if (is_slow && is_first_time("stuck")) {
       const absl::Cleanup tell = [] { raise_flag("handed back"); };
-      for (;; std::this_thread::sleep_for(20ms)) Phase::safepoint();
+      for (;; std::this_thread::sleep_for(200ms)) Phase::safepoint();
     }
+    wait_for_flag("stuck");
     if (item == 0 && parameter("THIEVES")) wait_for_flag("handed back");
     for (const std::clock_t began = std::clock(); std::clock() < began + CLOCKS_PER_SEC / 50;) {
     }

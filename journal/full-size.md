@@ -26,3 +26,4 @@ Within it, the loop's thread took 27% of a machine in the load, 37% in the sort 
 2. With weights, resends and moves, and without the judge, no case of the throttled hosts takes twice its ideal. Does the whole job now finish on 400 machines, with right answers, if one is destroyed in the second step?
 3. Where does its time go, how long are the tails, and what do the last machines wait for? Sets of 48 and 100 machines had none of the starved ones that stopped both earlier runs, and only 400 have 160,000 pairs of connections.
 4. How much more CPU time does a point take than among eight, and for what?
+5. What do `sync` and `mixed` give on the machines that are left, now that the sync tree has two levels?

@@ -103,6 +103,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [scaling.md](scaling.md) | What broke between 8 machines and 400 |
 | [scaling-0.2.md](scaling-0.2.md) | Where the main job's time goes on separate machines now |
 | [where-the-time-goes.md](where-the-time-goes.md) | When the machines finish each phase, and why the last ones are last |
+| [full-size.md](full-size.md) | Where the time goes at 3 TB on 400 machines |
 | [queues-and-moves.md](queues-and-moves.md) | How one slow connection or replica delays only the bytes that must pass through it |
 | [weights.md](weights.md) | How slow machines get less without a verdict, and without herds |
 | [force-logs.md](force-logs.md) | Whether a step should save a log of its forces in place of a second copy |

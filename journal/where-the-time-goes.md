@@ -32,7 +32,7 @@ A machine has finished a phase when it has done its last item and sent its write
 
 Two slow processors took 60 s. Over the ideal, these are 6.2 for the connection, 2.9 for the disks, and 1.27 for the processors.
 So a connection makes a tail, and slow disks make everybody wait for writes. In neither case do machines lack work or cores: the writes must be able to go elsewhere.
-**This is not yet the table of the full size.**
+[full-size.md](full-size.md) has the table of the full size.
 
 ## What we got wrong
 

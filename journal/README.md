@@ -60,6 +60,9 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [what-a-run-has-used.md](what-a-run-has-used.md) | How a resume knows that its code, files, folders and outputs are still the run's |
 | [full-disks.md](full-disks.md) | Outlasting a disk that fills while the others have room |
 | [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |
+| [taking-a-machine-out.md](taking-a-machine-out.md) | The least rule that drops a lossy host, in place of the judge |
+| [starved-machines.md](starved-machines.md) | How long to wait for a silent machine, and what slow machines cost a sync |
+| [what-the-job-waits-for.md](what-the-job-waits-for.md) | Naming the one machine and part that hold up 400 |
 | [live-folders.md](live-folders.md) | Files that are removed, replaced or truncated under a worker |
 | [short-sync.md](short-sync.md) | Fewer fsyncs and round trips in a sync |
 | [growth-of-a-sync.md](growth-of-a-sync.md) | Why a sync takes longer on 100 machines than on 8, and a commit that a few machines confirm for all |
@@ -106,6 +109,12 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [full-size.md](full-size.md) | Where the time goes at 3 TB on 400 machines |
 | [queues-and-moves.md](queues-and-moves.md) | How one slow connection or replica delays only the bytes that must pass through it |
 | [weights.md](weights.md) | How slow machines get less without a verdict, and without herds |
+| [pace.md](pace.md) | Which items a slow worker begins or gives up, and how often 400 machines save |
+| [tls-at-scale.md](tls-at-scale.md) | What encryption costs among hundreds of hosts |
+| [one-copy.md](one-copy.md) | A load and a first sort without second copies, and what a loss then costs |
+| [small-caches.md](small-caches.md), [encoded-cache.md](encoded-cache.md) | Why small caches thrashed in a step; why cached blocks are not kept compressed |
+| [cost-of-a-block.md](cost-of-a-block.md) | Where the CPU time that is not science goes, and why a worker of 16 threads is slow |
+| [leaner-gravity.md](leaner-gravity.md), [search-by-leaf.md](search-by-leaf.md) | Quicker gravity at the same error; searching for one leaf of queries at a time |
 | [force-logs.md](force-logs.md) | Whether a step should save a log of its forces in place of a second copy |
 | [small-workers.md](small-workers.md) | The solver's bound on memory, what small buckets cost, and the end of a pass |
 
@@ -117,6 +126,9 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [unseen-in-inputs.md](unseen-in-inputs.md) | Which mistakes in an input no reader can see |
 | [long-runs.md](long-runs.md) | Steps without end: truncating the saved phases, snapshots, resuming, and quick small steps |
 | [individual-steps.md](individual-steps.md) | A time step for each body: split steps, in memory and out of core |
+| [cheap-steps.md](cheap-steps.md), [growing-mode-steps.md](growing-mode-steps.md) | Choosing a step cheaply; longer steps with exact linear growth |
+| [resident-runs.md](resident-runs.md) | Keeping a small run in memory, and saving it by time without changing a bit |
+| [time-left.md](time-left.md), [kinds-apart.md](kinds-apart.md) | Estimating a run whose steps shrink; two softening lengths for little more than one |
 | [small-kicks.md](small-kicks.md) | Velocities in float64, in a point that has room for float32 |
 | [comoving-steps.md](comoving-steps.md) | Choosing the step, drifting round a box, and following an expanding universe |
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |
@@ -146,7 +158,8 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [promises-at-ac2ff59.md](promises-at-ac2ff59.md), [contradictions.md](contradictions.md) | Where the documents promised less than was asked, or disagreed |
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
 | [checks-0.4-stores.md](checks-0.4-stores.md), [checks-0.4-runs.md](checks-0.4-runs.md), [checks-0.4-inputs.md](checks-0.4-inputs.md) | Independent checks of the fixes after 0.3.0, and of the fault tests that changed with them |
-| [unmerged/](unmerged/README.md) | Work that is not in the product: two costly fixes |
+| [check-of-slow-machines.md](check-of-slow-machines.md) | An independent check of resent and moved writes, of one copy, and of runs in memory |
+| [unmerged/](unmerged/README.md) | Work that is not in the product, and why |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |
 | [layout.md](layout.md) | Layers that a listing shows, a library for each use, and a log with levels |

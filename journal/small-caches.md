@@ -43,6 +43,17 @@ With two threads in 128 MiB the smaller pools save 18 bytes and a third of the b
 
 **A wrong guess.** We expected to need smaller batches or buckets. Those would change the result's bits, and smaller buckets cost 6% more CPU ([step-waits.md](step-waits.md)).
 
+## The result
+
+Three alternating runs on a quiet machine of 32 cores, with the store on its disk, of dcece703 and of that with the changes of this page and of [step-reads.md](step-reads.md). The digests were the same.
+
+| Before; after | Bytes read | Seconds | CPU seconds | MiB beyond the cache |
+|---|---|---|---|---|
+| The small caches | 1,002 to 1,015; **352 to 358** | 7.8 to 8.7; **4.3 to 4.4** | 57 to 63; 27 to 28 | 48.4 to 48.6; 48.7 to 49.9 |
+| The main job | 238 to 241; **212 to 214** | 20.9 to 24.8; 22.7 to 24.8 | 284 to 304; 296 to 307 | 32.7 to 33.8; 33.8 to 34.8 |
+
+So the main job saves bytes but no measurable time, and misses its mark of 195. It blocks as often as before. On four crowded cores, 8 workers of two threads and 128 MiB read 227 bytes for 316.
+
 ## What is left
 
 A worker of one thread and 64 MiB has about 420 frames for blocks in the first step, and still reads 265 to 295 bytes. Its solver lies beside the cache, which gives up an eighth for it.

@@ -21,7 +21,7 @@ constexpr std::string_view kPaths[] = {
     "extents_placed",       "backups_placed",       "backup_hints_ignored",
     "connections_replaced", "calls_resent",         "repeats_dropped",
     "blocks_held_back",     "replicas_abandoned",   "blocks_copied_for_moves",
-    "moves_recalled",       "late_writes_refused"};
+    "moves_recalled",       "late_writes_refused",  "slow_parts"};
 
 // What this process touched last, which its cache is likely to hold. It outlives attempts.
 class Recent {

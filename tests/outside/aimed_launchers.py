@@ -144,9 +144,9 @@ def begin_a_new_job_after_one_died_in_a_recovery(cluster, killed, silent, late, 
     power_off_all(cluster.hosts)
     cluster.run += "+"
     for host in (killed, silent, *others):
-        host.start()
+        host.start("--start-over")
     late.boot()
-    late.launch(delay_s=2 * TIMEOUT)
+    late.launch("--start-over", delay_s=2 * TIMEOUT)
 
 
 def pause_two_members_after_one_commit(cluster, committed):

@@ -96,7 +96,7 @@ def begin_a_new_job(cluster, *hosts):
     cluster.await_exits()
     cluster.run += "+"
     for host in hosts:
-        host.launch()
+        host.launch("--start-over")
 
 
 def strike_in_turn(cluster, *faults):

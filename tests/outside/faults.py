@@ -259,7 +259,7 @@ def pause_into_the_next_job(cluster, host, *others):
             cluster.wait("the end", lambda: all(other.launcher.poll() for other in others))
             cluster.run += "+"
             for other in others:
-                other.launch()
+                other.launch("--start-over")
             cluster.await_commits(without=[host])
         time.sleep(4 * TIMEOUT)
         cluster.await_commits(without=[host])

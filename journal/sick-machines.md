@@ -1,5 +1,7 @@
 # A sick machine must not set the pace
 
+The judge of this entry has since given way to [an account of lost time](taking-a-machine-out.md).
+
 **The problem.** `Peers` knew only silence. A host that answered at all stayed, and every sync waited for it. On five pretend hosts, a job that moves 32 MB in each step kept 0.11 of its pace
 beside a host that lost 10% of its packets, 0.01 beside a link of 10 Mbit/s, and 0.1 beside a disk of 10 MB/s. The pace is always that over the pace with the host switched off. The mark was 0.7 within 20 s.
 

@@ -16,7 +16,7 @@ import itertools
 import math
 import re
 import statistics
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -191,11 +191,11 @@ class Job:
         is_below = [float(row.get("weight", 1)) < weight for row in self.samples(phase)]
         return len(self.machines) * statistics.mean(is_below)
 
-    def waits(self, phase: Phase) -> Counter[str]:
+    def waits(self, phase: Phase) -> dict[str, float]:
         """For how many seconds the average worker waited for whatever was awaited most."""
         samples = self.samples(phase)
         workers = sum(map(len, self.machines.values()))
-        seconds: Counter[str] = Counter()
+        seconds: dict[str, float] = defaultdict(float)
         for row in samples:
             if row.get("awaited_machine"):
                 share = int(row["awaiting_workers"]) / workers / len(samples)
@@ -236,7 +236,8 @@ def cells_of(use: dict[str, float]) -> list[str]:
 def slowness_of(job: Job, phase: Phase) -> list[str]:
     below = "; ".join(f"{job.machines_below(weight, phase):.1f}" for weight in (1, SLOW_WEIGHT))
     waits = job.waits(phase)
-    longest = "; ".join(f"{what} {time:.0f}" for what, time in waits.most_common(NAMED_WAITS))
+    named = sorted(waits, key=lambda what: -waits[what])[:NAMED_WAITS]
+    longest = "; ".join(f"{what} {waits[what]:.0f}" for what in named)
     return [phase.name, below, f"{sum(waits.values()):.0f}", longest or "-"]
 
 

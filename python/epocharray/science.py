@@ -165,8 +165,8 @@ def nbody(bodies: Any, *, steps: Optional[int] = None, dt: Any = None, softening
 
     The run ends after `steps`, or at the time `until`, or at `to_redshift` if the bodies are a
     cosmological snapshot. Without `dt`, the accelerations choose the steps. On the way to an end
-    each body takes its own, unless `global_step` is true. `snapshot_at` lists times, or redshifts, at
-    which the bodies are also written beside the `output`. Snapshots replace those of another run
+    each body takes its own, unless `global_step` is true. `snapshot_at` lists times, or redshifts,
+    at which the bodies are also written beside the `output`. Snapshots replace those of another run
     only if `overwrite` is true. docs/nbody.md has more.
 
     With a job it returns the Totals before and after each step, and the bodies go only to `output`.

@@ -24,6 +24,24 @@ The same program took 480 to 950 ns there, so rivals ran at the same time on one
 
 Without the turns, other inputs take 0.88 to 0.90 (unequal masses), 0.92 (a clustered box), 0.93 (a Plummer sphere, softened beyond its spacing) and 0.95 to 0.98 (the same with the spline).
 
+## On a quiet machine of 32 cores
+
+That was a Zen 3, with AVX2. It ran 812db716 and the same with only these changes and the [search's](search-by-leaf.md), three times in turn. The main job had its store in memory, so that the disk's stalls would not hide the difference.
+
+| | Before | After | Medians |
+|---|---|---|---|
+| `bench job`, seconds | 17.37, 17.41, 16.89 | 15.66, 15.66, 15.19 | **0.90** |
+| ... CPU seconds | 326, 326, 316 | 299, 300, 290 | **0.92** |
+| ... its rms error | 5.615e-4 | 5.621e-4 | |
+| The solver alone, 16 copies at once, on 16 million clustered points; ns | 813, 793, 784 | 695, 692, 651 | 0.87 |
+| ... with turns at the sample | | 667, 672, 595 | 0.84 |
+| ... with unequal masses | 833, 879, 908 | 716, 732, 710 | 0.81 |
+| ... those with a short spline | 1,010, 984, 1,018 | 878, 847, 774 | 0.84 |
+| ... those in a box | 1,340, 1,255, 1,296 | 1,191, 1,105, 1,141 | 0.88 |
+| ... on 4 million uniform points | 492, 483, 517 | 451, 412, 445 | 0.90 |
+
+The two patches below took 747, 671, 639 and 746, 704, 622 ns there, which is no gain. Whole jobs with `--unkind` or 12 steps, and `nbody`, were not timed.
+
 ## Which pairs may be rough
 
 The estimate of a square root has 12 bits with AVX2, so a pull is off by 2.4e-4 as an rms on this processor. Skipping the step everywhere gave an rms of 5.385e-4, which hardly differs.

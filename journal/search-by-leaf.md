@@ -28,6 +28,9 @@ Prefetching the copies, in place of the first row, gained 6%, and nothing while 
 | A twentieth of the points as queries | 0.86 | 0.88 | 0.83 |
 | A uniform periodic box | 0.75 | 0.76 | 0.80 |
 
+On a quiet Zen 3 of 32 cores, with 16 copies at once, it took 283, 257 and 245 ns, in turn with 332, 359 and 352 before: **0.73.** The sieve below took 323, 314 and 294.
+[leaner-gravity.md](leaner-gravity.md) has the whole job.
+
 ## What did not pay
 
 **A sieve** (unmerged/search-sieve.patch) has three flat loops without branches: pairs of a query and a group, then their near points, then rows in which each lane inserts another point.

@@ -44,6 +44,8 @@ Three runs each on a quiet machine of 32 cores, eight jobs at once. All digests 
 |---|---|---|---|---|---|---|---|
 | Before the last row above | 1.36, 1.51, 1.15 | 0.99, 1.14, 1.02 | 1.07, 1.08, 1.06 | 1.27, 1.22, 1.63 | 1.57, 1.49, 1.55 | 0.98, 1.03, 0.96 | 1.09, 0.97, 1.10; 1.04 to 1.06 |
 
+So `disk`, `cpu` and `connection` meet their marks, and `link`, `mixed`, `moving` and equal hosts did not in every run. The last row's changes were made for those, but have only the single runs above.
+
 In the simulator, which has the weights and the thieves but not the pace, one machine in eleven has an eighth of its link, and every 20 s those are others. 44 machines took 1.29 to 1.37 times the ideal, and **400 machines 1.36** (62.6 s if equal, and 92.8 s).
 
 ## On 400 machines

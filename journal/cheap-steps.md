@@ -27,6 +27,8 @@ These were built together, and not timed apart. Then:
 | Close pairs without a branch, and with an estimated root; in memory, one set of clumps for all calls | 0.20 | 0.14 |
 | Unrolled loops over the axes | 0.19 | 0.14 |
 
+One whole command of a single step of the passing galaxies, with 100,000 bodies in each, took 1.0 and 1.3 times the CPU time of one with `--dt`, in two pairs of runs. Nothing was timed on a quiet machine.
+
 With individual steps the merger's share was 0.26, since each body then has a floor of its own, and substeps a low one. That was before the long steps' growth was cut from 2 to 1.25.
 A limit on growth alone would trap a run: twice the step may not pay for a split where eight times would. So a step that the limit has cut is followed by a search without a floor.
 

@@ -44,7 +44,7 @@ One core of a busy host, one run each. P(k) is compared with the first row's, in
 | Weighted, 0.04 | 205 | 299.5 | 134 | 0.22 | 0.27% | 1.3e-4 |
 | **Weighted, 0.05** | 201 | **295** | **138** | 0.24 | 0.38% | 1.3e-4 |
 
-The times scatter by a quarter with the host's load, and the last two rows also have a faster solver. Scaled by the two runs of 0.3.0, 138 s is about 0.2 of GADGET-4's time.
+The times scatter by a quarter with the host's load, and the last two rows also have a faster solver. Nothing was timed on a quiet machine. Scaled by the two runs of 0.3.0, 138 s is about 0.2 of GADGET-4's time.
 
 Costs that suit memory (no price for a split, and none for syncs) took the box of 32^3 from 330 forces to 327.
 

@@ -30,6 +30,7 @@ Killed workers and a killed job, seven in two runs of a box of 32^3, changed no 
 
 ## What is left
 
+- Nothing was timed on a quiet machine, or on more than three cores. So the rule that keeps a run in the store, if that is twice as quick, rests on a model.
 - The tree, its clumps and the copies of the points are made on one thread, about a third of a step in open space.
 - A run that fits in all caches together, but not in one, still saves every long step.
 - 400 bytes a body are reserved, and about 270 were used.

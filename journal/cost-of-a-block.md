@@ -76,6 +76,14 @@ The main job with 2 GiB of cache in all, at d799d975, on a quiet machine of 32 c
 Each of two workers holds its lock for 18.7 s, which is the least that shape can take. With 128 KiB its steps hold it for 28% less.
 Sixteen workers hold theirs for 34 s in all, and two for 37. So a block costs hardly more among 32 threads than among two, and we expect little from a thread that keeps the lock.
 
+Three runs of each shape in turn, at fef3c0ae, with one copy of the loaded points. The disk stalled again, and the machine's cores waited for its host's for 6 to 10% of the time.
+
+| | Seconds | CPU-s | Median over 4 x 8; the mark is 1.1 |
+|---|---|---|---|
+| 4 x 8 | 21.9, 22.7, 25.1 | 353 to 360 | |
+| 2 x 16 | 30.6, 29.8, 32.1 | 344 to 359 | **1.35, missed** |
+| ... with blocks of 128 KiB | 28.4, 23.5, 26.4 | 328 to 335 | **1.16, missed** |
+
 Samples under the lock are as flat as the rest. Write checkouts and their release are a quarter, and no work on a block's bytes is left there but 3% of small parts.
 Nothing can simply be moved out.
 

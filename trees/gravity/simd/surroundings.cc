@@ -76,7 +76,7 @@ Reals closest_steepness(Reals squared_distance, Reals softening) {
 
 struct Sums {
   Reals core{}, pull{}, encounter{};
-  Reals nearest = broadcast(kInfinity);  ///< The squared distance of any clump that was one mass.
+  Reals nearest = kInfinity - Reals{};  ///< The squared distance of any clump that was one mass.
 
   /// All of the clump's bodies are taken to be in one place.
   void add(Lanes bits, const Clump& clump, Reals squared_distance, Reals softening) {

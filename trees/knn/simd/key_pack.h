@@ -103,7 +103,9 @@ class KeyPack {
       const auto away = [&](int axis) { return view.at[axis] - group.position[axis][i]; };
       *labelled++ = first + i;
       const Floats squared = squared_length(away(0), away(1), away(2));
-      return Floats((Bits(squared) & kept) | std::exchange(label, label + 1));
+      const Bits key = (Bits(squared) & kept) | label;
+      label += 1;
+      return Floats(key);
     };
     Floats pushed_off[kGroupPoints];
     if (shape.places == kLongStretch) {

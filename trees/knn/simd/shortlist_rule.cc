@@ -309,7 +309,8 @@ class ShortlistRule final : public Shortlist {
   [[gnu::noinline]] GroupSet seed(KeyPack& pack, const KeyPack::View& view,
                                   const Interaction& interaction) {
     Triple middle;
-    for (int axis = 0; axis < 3; ++axis) middle[axis] = fold(view.at[axis], std::plus()) / kWidth;
+    for (int axis = 0; axis < 3; ++axis)
+      middle[axis] = fold(view.at[axis], [](auto a, auto b) { return a + b; }) / kWidth;
     const GroupSet groups = interaction.source.boxes.nearest(middle, shape_.seeds);
     for (GroupSet left = groups; left != 0; left &= left - 1) {
       const std::size_t group = __builtin_ctzll(left),

@@ -66,3 +66,11 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 
 - "A resume misses zeros added to a file's end." A stopped program's finished `.npy` output was given 8 more zero bytes, and in a second trial 2,880. Both resumes failed, and named the file.
   `test_an_output_that_was_finished_after_the_checkpoint_is_taken_if_right` has the same case for a checkpoint.
+
+## From slow machines, and the run on 400
+
+- Seen once: a cut of a few seconds during a restore [cost 60 s](../check-of-slow-machines.md). A quiet control connection is never replaced.
+- Seen: after a loss, the first host's progress line said "recovering" for some seconds after the work had gone on.
+- Seen: a nearly empty sync of 400 machines took 200 ms, where an earlier set took 92. It made 423 fsyncs, one for each machine.
+- Seen at 32^3: individual steps gave 1 to 5% more power than global ones beyond k = 3 h/Mpc. At 64^3 they agree within 0.4%.
+- Seen: three cases of snapshots in tests/outside/tools/test_storms.py, which CI does not run, differ in `.out.npy.snapshots`. One fails alike in 0.3.0.

@@ -4,29 +4,23 @@ import json
 import os
 import pathlib
 import secrets
-import select
 import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
 
-from harness import TEST_PROGRAMS, program_of, send
+from harness import TEST_PROGRAMS, program_of, send, wait_until
 
 ETCD_CLIENT_PORT = 14701
 
 
-def kill_all(pids):
-    """Returns when their last threads have ended, which hold their locks till then."""
-    with contextlib.ExitStack() as closing:
-        handles = []
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                handles.append(closing.enter_context(open(os.pidfd_open(pid), "rb")))
-            send(pid, signal.SIGKILL)
-        for handle in handles:
-            end = select.poll()
-            end.register(handle, select.POLLIN)
-            end.poll()
+def _has_ended(pid):
+    """Whether its last thread has ended, which holds its locks till then."""
+    try:
+        status = pathlib.Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "\nState:\tZ" in status and "\nThreads:\t1\n" in status
 
 
 def _ip(*arguments, script=None):
@@ -125,7 +119,9 @@ class Hosts:
     def crash(self, *hosts):
         """Kills everything on them at once, and returns when nothing is left."""
         while pids := [pid for host in hosts for pid in self.pids(host)]:
-            kill_all(pids)
+            for pid in pids:
+                send(pid, signal.SIGKILL)
+            wait_until(lambda: all(map(_has_ended, pids)), "the killed processes to end")
 
     def destroy(self, host):
         """A crash that takes the disk too."""

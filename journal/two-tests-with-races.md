@@ -13,3 +13,6 @@ A pause in that lock or read was not timed, and if the read then threw, the run 
 **`test_a_folder_that_is_left_from_another_name_is_not_believed`**, a fourth, once waited for a host whose launcher had not renamed its folder. It leaves a folder alone while that is locked.
 The tests' `crash` returned when no process was listed in the host's namespace, but a process leaves that list with its first thread, and its locks go with the last, which may be in an fsync.
 That cause is inferred: the failure came at a load of 90, and was not repeated. `crash` now waits for the last thread. It reads that from /proc, since conda's Python has no `os.pidfd_open`.
+
+**`test_a_preempted_job_abandons_its_store_if_the_disks_were_emptied`**, a fifth, once ended as FAILED before our script had begun again. The test cuts Slurm's wait after a requeue short, and had done so within the requeue's own second.
+Slurm then said "Job credential revoked", and "already killed, do not launch batch job". The tests now let two seconds pass. Their checks are unchanged.

@@ -3,6 +3,7 @@ import os
 import pwd
 import shutil
 import subprocess
+import time
 
 from harness import EPOCHARRAY, wait_until
 
@@ -95,6 +96,12 @@ class Slurm:
 
     def state(self, job):
         return self.run("squeue", "--noheader", "--states=all", "--format=%T", "--job", job)
+
+    def start_again(self, job):
+        """Spares a requeued job its wait of two minutes. Nodes refuse to start a job within the
+        second in which they have revoked its credential."""
+        time.sleep(2)
+        self.run("scontrol", "update", f"JobId={job}", "StartTime=now")
 
     def wait_for_end(self, job):
         """Returns the job's last state."""

@@ -100,7 +100,7 @@ def test_a_job_requeues_itself_and_goes_on_elsewhere(cluster, right_answers):
     assert cluster.output(job).count("stopped by SIGUSR1") == 2
     for host in used:
         shutil.rmtree(cluster.disk(host) / "store")
-    cluster.run("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or it waits two minutes.
+    cluster.start_again(job)
 
     assert cluster.wait_for_end(job) == "COMPLETED"
     assert [result_of(cluster, f"{job}-1")[key] for key in ANSWERS] == right_answers
@@ -115,7 +115,7 @@ def test_a_preempted_job_abandons_its_store_if_the_disks_were_emptied(cluster, r
     wait_until(lambda: cluster.state(job) == "PENDING", "the requeue")
     for host in range(1, 5):
         shutil.rmtree(cluster.disk(host) / "store")
-    cluster.run("scontrol", "update", f"JobId={job}", "StartTime=now")
+    cluster.start_again(job)
     assert cluster.wait_for_end(job) == "COMPLETED"
     assert [result_of(cluster, f"{job}-1")[key] for key in ANSWERS] == right_answers
 

@@ -111,6 +111,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [weights.md](weights.md) | How slow machines get less without a verdict, and without herds |
 | [pace.md](pace.md) | Which items a slow worker begins or gives up, and how often 400 machines save |
 | [tls-at-scale.md](tls-at-scale.md) | What encryption costs among hundreds of hosts |
+| [main-job-0.4.md](main-job-0.4.md) | The main job against 0.3.0, and what stands in the way |
 | [one-copy.md](one-copy.md) | A load and a first sort without second copies, and what a loss then costs |
 | [small-caches.md](small-caches.md), [encoded-cache.md](encoded-cache.md) | Why small caches thrashed in a step; why cached blocks are not kept compressed |
 | [cost-of-a-block.md](cost-of-a-block.md) | Where the CPU time that is not science goes, and why a worker of 16 threads is slow |

@@ -118,10 +118,15 @@ class Hosts:
 
     def crash(self, *hosts):
         """Kills everything on them at once, and returns when nothing is left."""
-        while pids := [pid for host in hosts for pid in self.pids(host)]:
+        killed = set()
+
+        def kill_the_rest():
+            pids = [pid for host in hosts for pid in self.pids(host)]
             for pid in pids:
                 send(pid, signal.SIGKILL)
-            wait_until(lambda: all(map(_has_ended, pids)), "the killed processes to end")
+            killed.update(pids)
+            return not pids and all(map(_has_ended, killed))
+        wait_until(kill_the_rest, "the killed processes to end")
 
     def destroy(self, host):
         """A crash that takes the disk too."""

@@ -166,6 +166,7 @@ int export_array(const CLI::App& app, const Options& options, JobOptions cluster
   if (settings_from_launcher()) return export_as_worker(options);
   require_store(cluster.folder);
   name_command(cluster);
+  cluster.worker.only_reads = true;
   return run_locally(cluster);
 }
 

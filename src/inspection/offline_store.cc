@@ -11,6 +11,7 @@
 #include "ledger/backends/ledger_folder.h"
 #include "ledger/record/incarnation.h"
 #include "ledger/record/ledger_record.h"
+#include "monitoring/status/older_status.h"
 #include "platform/disk/posix_folder.h"
 #include "recovery/reopen/reopen.h"
 #include "rpc/wire/convert.h"
@@ -93,6 +94,13 @@ void follow_ledger(const wire::LedgerRecord& ledger, std::vector<DiskSummary>& d
                   ahead->name(), agreeing->name()));
 }
 
+/// The folders that a launcher of the store may have had to itself.
+std::set<fs::path> launcher_folders_of(const fs::path& store) {
+  std::set<fs::path> found{store};
+  for (const fs::path& folder : worker_folders_in(store)) found.insert(folder.parent_path());
+  return found;
+}
+
 }  // namespace
 
 bool has_disks(const fs::path& store_folder) { return !worker_folders_in(store_folder).empty(); }
@@ -104,9 +112,8 @@ bool has_only_disks(const fs::path& store_folder) {
 OfflineStore::OfflineStore(const fs::path& store_folder, std::optional<uint64_t> back_to_epoch)
     : folder_(store_folder) {
   const std::set<fs::path> folders = worker_folders_in(store_folder);
-  std::set<fs::path> launcher_folders{store_folder};
-  for (const fs::path& folder : folders) launcher_folders.insert(folder.parent_path());
-  for (const fs::path& folder : launcher_folders) locks_.push_back(keep_jobs_out_of(folder));
+  for (const fs::path& folder : launcher_folders_of(store_folder))
+    locks_.push_back(keep_jobs_out_of(folder));
 
   const std::optional<wire::LedgerRecord> ledger = read_ledger(store_folder);
   std::vector<DiskSummary> summaries = summarize_own_disks(store_folder, folders, ledger);
@@ -145,13 +152,18 @@ void OfflineStore::warn_of_missing_disks() const {
 }
 
 void OfflineStore::check_is_live() const {
-  const std::string& recorded = commit_->ledger.checkpoint_folder();
-  if (recorded.empty()) return;
-  const auto folder = posix_folder(recorded);
   const Stamp commit{Generation{id().generation()}, Epoch{id().epoch()}};
-  const checkpoint::Head head = run_now(checkpoint::read_last_head_if_any(*folder));
-  run_now(checkpoint::check_is_live(*folder, head,
-                                    checkpoint::name_commit(store(), commit, metadata())));
+  const checkpoint::Manifest last = checkpoint::name_commit(store(), commit, metadata());
+  const std::string& recorded = commit_->ledger.checkpoint_folder();
+  if (!recorded.empty()) {
+    const auto folder = posix_folder(recorded);
+    const checkpoint::Head head = run_now(checkpoint::read_last_head_if_any(*folder));
+    return run_now(checkpoint::check_is_live(*folder, head, last));
+  }
+  for (const fs::path& each : launcher_folders_of(folder_)) {
+    const std::string named = monitoring::older_checkpoint_folder(each);
+    if (!named.empty()) run_now(checkpoint::check_older_store_is_live(*posix_folder(named), last));
+  }
 }
 
 wire::CommitId OfflineStore::id() const { return encode(last_commit_id(commit_->ledger)); }

@@ -9,7 +9,7 @@ ea_library(launcher_link
 
 ea_library(launch
   SOURCES checkpoint_watch.cc code_watch.cc folder_listing.cc folder_watch.cc
-          end_verdict.cc local_cluster.cc lost_ledger.cc
+          end_verdict.cc holdings.cc local_cluster.cc lost_ledger.cc older_store.cc
           process.cc supervisor.cc write_notifier.cc
   DEPENDS ea_checkpoint ea_display ea_launcher_link ea_ledger ea_reopen)
 

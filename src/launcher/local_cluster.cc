@@ -11,6 +11,7 @@
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
+#include "launcher/older_store.h"
 #include "launcher/process.h"
 #include "monitoring/display/console.h"
 
@@ -86,6 +87,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   state_ = std::make_unique<State>(options.folder);
   noting_refusal(options, state_->folder.path(), [&] {
     std::vector<Settings> workers = lay_out_workers(state_->folder, options);
+    check_older_store(state_->folder.path(), workers);
     prepare_local_ledger(options, workers);
     if (!options.folder.empty()) note_start(state_->folder.path(), options.program, workers);
     if (!options.quiet) announce_shape(workers, state_->folder);

@@ -1,7 +1,7 @@
 # What is known about a job.
 ea_library(status
   SOURCES status/checkout_times.cc status/history.cc status/host_usage.cc status/status.cc
-          status/ticker.cc
+          status/older_status.cc status/ticker.cc
   DEPENDS ea_base nlohmann_json::nlohmann_json)
 
 # How a worker finds that out.

@@ -106,3 +106,41 @@ def test_a_named_run_goes_on_from_its_store_or_its_checkpoint(removed, workers, 
                 *([] if has_same_python else ["--may-differ", PYTHON]),
                 "--", PYTHON, "steps.py", env=ENVIRONMENT).succeeds()
     assert "as an unbroken run" in job.stdout and "step 2 is" not in job.stdout
+
+
+@pytest.fixture
+def go_on(start, folder):
+    """Starts the stopped run of 0.2.0, as if it had been made in this folder."""
+    unpack("0.2.0-named-run", folder)
+    status = folder / "store/status.json"
+    status.write_text(status.read_text().replace("/run/old-store", str(folder)))
+    return lambda store, *options: start(
+        "run", "--run", "steps", "--workers", 2, "--machines", 2, "--threads", 1, "--cache",
+        "16MiB", "--dir", store, *options, "--may-differ", PYTHON, "--", PYTHON, "steps.py",
+        env=ENVIRONMENT)
+
+
+def is_refused(job, advice):
+    return job.wait() != 0 and advice in job.stderr and " is saved" not in job.stdout
+
+
+def test_an_old_store_does_not_leave_its_checkpoints_behind(go_on, start, folder):
+    start("verify", "--dir", "store").succeeds()
+    start("export", "totals", "totals.npy", "--dir", "store").succeeds()
+    for options in [], ["--checkpoint", "other"], []:
+        assert is_refused(go_on("store", *options), f"--checkpoint {folder}/kept")
+    assert "as an unbroken run" in go_on("store", "--checkpoint", "kept").succeeds().stdout
+    assert " is saved" not in go_on("store").succeeds().stdout
+    assert " is saved" not in go_on("new", "--checkpoint", "kept").succeeds().stdout
+
+
+def test_an_old_store_is_outdated_once_its_run_has_gone_on_elsewhere(go_on, start):
+    assert "as an unbroken run" in go_on("new", "--checkpoint", "kept").succeeds().stdout
+    assert is_refused(start("export", "totals", "totals.npy", "--dir", "store"), "outdated")
+    assert is_refused(go_on("store"), "--checkpoint none")
+    assert " is saved" not in go_on("store", "--checkpoint", "kept").succeeds().stdout
+
+
+def test_an_old_store_can_be_used_apart_from_its_checkpoints(go_on):
+    assert "as an unbroken run" in go_on("store", "--checkpoint", "none").succeeds().stdout
+    go_on("store").succeeds()

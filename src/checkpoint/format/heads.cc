@@ -207,6 +207,11 @@ Task<> check_is_live(SharedFolder& recorded, const Head& head, const Manifest& s
   if (!is_live(head, end.last_sound, store)) throw UsageError(why_outdated(recorded.path(), head));
 }
 
+Task<> check_older_store_is_live(SharedFolder& named, const Manifest& store) {
+  const Head head = co_await read_last_head_if_any(named);
+  if (head.number != 0) co_await check_is_live(named, head, store);
+}
+
 std::string why_head_is_open(const std::string& folder, const Head& head) {
   return fmt::format(
       "head {1} of {0} is open: the job of {2} may still be running on another store, or have "

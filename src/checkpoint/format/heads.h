@@ -57,6 +57,8 @@ bool is_live(const Head& head, const std::optional<Manifest>& last, const Manife
 /// For the folder that a store has recorded, and its last head. Throws UsageError, which names the
 /// way out, unless there is a head and the store is live.
 Task<> check_is_live(SharedFolder& recorded, const Head& head, const Manifest& store);
+/// The same for a folder that only an older release's status has named. That may be gone.
+Task<> check_older_store_is_live(SharedFolder& named, const Manifest& store);
 
 /// For the operator: why nothing is restored over this open head, and the option that allows it.
 std::string why_head_is_open(const std::string& folder, const Head& head);

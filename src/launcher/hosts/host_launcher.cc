@@ -18,6 +18,7 @@
 #include "launcher/link/starts.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/lost_ledger.h"
+#include "launcher/older_store.h"
 #include "launcher/process.h"
 #include "launcher/supervisor.h"
 #include "ledger/agent/ledger_agent.h"
@@ -445,6 +446,7 @@ Outcome run_in(const StoreFolder& folder, const HostList& hosts, const JobOption
     }
     if (!options.worker.shared_disk && !options.folder.empty()) revoke_grants_in(options.folder);
     workers = lay_out_host(folder, hosts, options);
+    check_older_store(folder.path(), workers);
     if (!options.folder.empty())
       has_run_succeeded = note_start(folder.path(), options.program, workers);
   });

@@ -5,13 +5,12 @@
 #include "base/set_aside.h"
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/heads.h"
+#include "launcher/holdings.h"
 #include "launcher/link/store_folder.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/posix_folder.h"
-#include "rpc/wire/convert.h"
 #include "storage/store/files.h"
 #include "storage/store/inspect.h"
-#include "storage/store/replay.h"
 
 namespace epocharray {
 namespace {
@@ -21,45 +20,6 @@ namespace fs = std::filesystem;
 /// In a host's folder. It ends in the name under which the disks of that epoch are set aside. It
 /// holds the path of the folder of checkpoints, a zero, and the epoch of the last checkpoint there.
 constexpr const char* kGaveWayPrefix = "launcher.gave-way-at-";
-
-Metadata metadata_on(const StoreInspector& disk) {
-  Metadata metadata(disk.block_bytes(), disk.metadata().snapshot);
-  for (const std::string& delta : disk.metadata().deltas)
-    metadata.apply(wire::parse<wire::Delta>(delta));
-  return metadata;
-}
-
-checkpoint::Manifest commit_on(const StoreInspector& disk) {
-  return checkpoint::name_commit(disk.id(), disk.committed(), metadata_on(disk));
-}
-
-/// What a host's disks hold.
-struct Holdings {
-  /// The latest on any of them. Its store is 0 if they are empty.
-  checkpoint::Manifest commit;
-  /// The latest epoch that may have been saved, or all of them if a disk is damaged.
-  uint64_t last_epoch = 0;
-  std::string recorded_folder;
-
-  explicit Holdings(const std::vector<Settings>& workers) {
-    for (const Settings& worker : workers) {
-      const StoreInspector disk(worker.data_folder);
-      if (!disk.damage().empty()) last_epoch = UINT64_MAX;
-      if (disk.id() == StoreId::none) continue;
-      const uint64_t epoch = raw(disk.committed().epoch);
-      const bool has_recorded = disk.prepared() && disk.manifest().has_recorded_prepared();
-      last_epoch = std::max(last_epoch, has_recorded ? raw(disk.prepared()->epoch) : epoch);
-      if (commit.store() != 0 && epoch <= commit.commit().epoch()) continue;
-      const Metadata metadata = metadata_on(disk);
-      commit = checkpoint::name_commit(disk.id(), disk.committed(), metadata);
-      recorded_folder = metadata.ledger().checkpoint_folder();
-    }
-  }
-
-  std::string folder_for(const Settings& job) const {
-    return job.checkpoint.folder.empty() ? recorded_folder : job.checkpoint.folder;
-  }
-};
 
 bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   const StoreInspector present(folder), old(old_folder);

@@ -1,4 +1,5 @@
 #include "monitoring/display/monitor.h"
+#include "monitoring/status/older_status.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -64,6 +65,7 @@ Status first_status(const Monitor::Job& job) {
 bool write_status_file(const fs::path& folder, const Status& status) {
   try {
     if (has_foreign_status_file(folder)) return false;
+    keep_older_checkpoint_folder(folder);
     replace_file(folder / kStatusFile, to_line(status) + "\n", Durability::cached);
   } catch (const std::system_error&) {
     // A job must not fail for this. If the disk is at fault, its workers will say so.

@@ -47,6 +47,7 @@ Action define_bench_read(CLI::App& app);
 Action define_bench_write(CLI::App& app);
 Action define_bench_mixed(CLI::App& app);
 Action define_bench_sparse(CLI::App& app);
+Action define_bench_walk(CLI::App& app);
 Action define_bench_sync(CLI::App& app);
 Action define_bench_hot(CLI::App& app);
 Action define_bench_patterns(CLI::App& app);

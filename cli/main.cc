@@ -63,6 +63,7 @@ constexpr Command kBenchmarks[] = {
     {"write", "Rewriting an array, and the sync", define_bench_write},
     {"mixed", "Local and skewed reads, and some writes", define_bench_mixed},
     {"sparse", "Small, scattered reads, writes and sums", define_bench_sparse},
+    {"walk", "Single small checkouts, each chosen by the last", define_bench_walk},
     {"sync", "The cost of a sync that changes little", define_bench_sync},
     {"hot", "Everyone reads the same new blocks", define_bench_hot},
     {"patterns", "Small writes and reads in any order", define_bench_patterns},

@@ -61,6 +61,17 @@ struct SparseOptions {
 };
 Figures sparse(Job& job, const SparseOptions& options);
 
+/// Single checkouts of 16 to 512 bytes by Zipf's law, each chosen by the bytes of the last. One
+/// stage only reads, one only writes into blocks that others write too, and the last mixes the two.
+struct WalkOptions {
+  uint64_t seed = 1;
+  double array_over_cache = 1.8;
+  uint64_t steps = 50'000;  ///< Of each thread.
+  double writes = 0.05;     ///< The share of the steps that write.
+  bool is_compressible = false;
+};
+Figures walk(Job& job, const WalkOptions& options);
+
 /// Syncs that change few blocks of an array in which every extent is in use.
 struct SyncOptions {
   uint64_t seed = 1;

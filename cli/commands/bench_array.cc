@@ -1,5 +1,5 @@
-// The benchmarks of the array itself: bench hit, read, write, mixed, sparse, sync, hot, patterns
-// and pressure.
+// The benchmarks of the array itself: bench hit, read, write, mixed, sparse, walk, sync, hot,
+// patterns and pressure.
 #include <fmt/format.h>
 
 #include "bench/array/benchmarks.h"
@@ -154,6 +154,22 @@ Action define_bench_sparse(CLI::App& app) {
   app.footer("Example: epocharray bench sparse --workers 2 --threads 4 --cache 256MiB");
   return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 64 * kMiB}, options,
                    bench::sparse);
+}
+
+Action define_bench_walk(CLI::App& app) {
+  auto options = std::make_shared<bench::WalkOptions>();
+  add_positive_option(app, "--array-over-cache", options->array_over_cache,
+                      "The array's size, as a multiple of the caches");
+  add_positive_option(app, "--steps", options->steps, "The checkouts of each thread");
+  app.add_option("--writes", options->writes, "The share of the checkouts that write")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1.0));
+  // Off since all benchmarks use incompressible data. Turn it on to measure reads of compressed
+  // blocks (journal/page-checksums.md).
+  app.add_flag("--compressible", options->is_compressible, "Use data that compresses to half");
+  app.footer("Example: epocharray bench walk --workers 2 --threads 4 --cache 256MiB");
+  return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 64 * kMiB}, options,
+                   bench::walk);
 }
 
 Action define_bench_sync(CLI::App& app) {

@@ -16,6 +16,7 @@ WRITE_KEYS = "mb_per_s claim_round_trips_per_1000"
     ("mixed --seconds 1", "checkouts_per_s hit_rate p99_us peer_fetches_per_s disk_reads_per_s"),
     ("sparse --array-over-cache 0.2 --epochs 3",
      "gather_disk_bytes_over_asked written_bytes_over_changed accumulate_over_memory"),
+    ("walk --steps 2000", "cpu_us_per_miss disk_bytes_per_miss cpu_us_per_small_write p99_us"),
     ("sync --blocks 5000 --syncs 20", "p50_ms p99_ms max_bytes_per_link"),
     ("patterns --scale 0.02", "cases worst_write_over_bound worst_read_over_bound"),
     ("pressure --epochs 12", "reused_hit_rate wasted_prefetch disk_growth peak_disk_over_array"),

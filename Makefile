@@ -6,11 +6,13 @@
 # make bench   runs our benchmarks beside other systems, and draws the comparison
 # make dist    makes dist/epocharray, which runs on a host with nothing installed
 #
-# Each first installs the Debian packages that are missing.
+# Each first installs the Debian packages that are missing. Parquet also needs Apache Arrow, which
+# comes from conda-forge if you have micromamba. ARROW=FOLDER names your own, and ARROW= none.
 
 # A compiler can take 1.5 GB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
                   print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
+ARROW ?= $(shell scripts/conda-env libparquet=25)
 DEMO = build/demo
 CHECKED_JOBS = tests/layers tests/cluster/test_reference.py tests/cluster/test_counts.py \
   tests/cluster/test_api.py tests/promises \
@@ -18,10 +20,10 @@ CHECKED_JOBS = tests/layers tests/cluster/test_reference.py tests/cluster/test_c
 SOURCES = $(shell find $(wildcard include src dataflow trees cli bench python examples tests) \
             -name '*.cc' -o -name '*.h' -o -name '*.hpp')
 
-.PHONY: all demo test check bench lint format dist clean packages test-packages
+.PHONY: all demo test check bench lint format dist clean packages test-packages configure
 .NOTPARALLEL:
 
-all: packages build/build.ninja
+all: packages configure
 	cmake --build build -j $(JOBS) --target products
 
 demo: all
@@ -34,10 +36,10 @@ demo: all
 	rm -r $(DEMO)/store
 	@echo "Open file://$(abspath $(DEMO))/report.html in a browser."
 
-test: test-packages
+test: test-packages configure
 	scripts/run-tests --jobs $(JOBS)
 
-check: test-packages build/build.ninja
+check: test-packages configure
 	cmake --build build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure --label-exclude release_only
 	/usr/bin/python3 -m pytest -n $$((($(JOBS) + 4) / 5)) $(CHECKED_JOBS)
@@ -52,7 +54,7 @@ bench: all
 	bench/compare/report.py build/bench/results.jsonl --chart build/bench/comparison.svg
 
 # To lint only a branch: make lint BASE=main
-lint: test-packages build/build.ninja
+lint: test-packages configure
 	cmake --build build -j $(JOBS) # The build tells which sources include a changed header.
 	scripts/lint --jobs $(JOBS) $(if $(BASE),--base $(BASE))
 
@@ -71,5 +73,5 @@ packages:
 test-packages:
 	@scripts/install-packages scripts/packages.txt scripts/test-packages.txt
 
-build/build.ninja:
-	cmake --preset release
+configure:
+	cmake --preset release --log-level=WARNING -DEPOCHARRAY_ARROW="$(ARROW)"

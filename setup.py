@@ -14,6 +14,7 @@ from setuptools.command.build_ext import build_ext
 
 BUILD = pathlib.Path(os.environ.get("EPOCHARRAY_BUILD", "build")).resolve()
 SCRATCH = BUILD / "pip"
+COMMANDS = [BUILD / "bin" / "epocharray", *BUILD.glob("bin/epocharray-parquet")]
 BYTES_PER_COMPILER = 1500 << 20
 
 
@@ -38,6 +39,6 @@ setup(version=re.search(r"epocharray VERSION (\S+)", pathlib.Path("CMakeLists.tx
       packages=["epocharray"],
       package_data={"epocharray": ["py.typed", "*.pyi"]},
       ext_modules=[Extension("epocharray._native", []), Extension("epocharray._science", [])],
-      data_files=[("bin", [os.path.relpath(BUILD / "bin" / "epocharray")])],
+      data_files=[("bin", [os.path.relpath(path) for path in COMMANDS])],
       cmdclass={"build_ext": BuildWithCMake},
       options={"build": {"build_base": str(SCRATCH)}, "egg_info": {"egg_base": str(SCRATCH)}})

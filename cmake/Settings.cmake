@@ -6,6 +6,7 @@ option(EPOCHARRAY_PYTHON "Build the Python package" ON)
 # (journal/running-the-tests.md).
 option(EPOCHARRAY_FUZZ "Build the fuzzers, which needs Clang" OFF)
 set(EPOCHARRAY_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize takes them")
+set(EPOCHARRAY_ARROW "" CACHE PATH "Where Apache Arrow is installed. Parquet needs it")
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)

@@ -27,11 +27,15 @@ ea_numeric_library(formats
           formats/fits_output.cc formats/format.cc formats/hdf5_dataset.cc formats/hdf5_input.cc
           formats/hdf5_library.cc formats/hdf5_output.cc formats/hdf5_storage.cc
           formats/hdf5_windows.cc formats/npy.cc formats/open_file.cc
-          formats/partial_file.cc formats/permissions.cc
+          formats/parquet_folder.cc formats/parquet_input.cc formats/parquet_output.cc
+          formats/parquet_processes.cc formats/partial_file.cc formats/permissions.cc
           formats/snapshot.cc formats/snapshot_copies.cc formats/snapshot_ids.cc
           formats/snapshot_forces.cc formats/snapshot_kinds.cc formats/snapshot_output.cc
           formats/snapshot_shared_ids.cc formats/swift_units.cc
   DEPENDS ea_shuffle ea_tables HDF5::HDF5 ${CFITSIO_LIBRARY} ${YAML_LIBRARY})
+if(EPOCHARRAY_ARROW)
+  add_subdirectory(parquet)
+endif()
 
 # What a user includes, and what those headers need.
 ea_install_headers(

@@ -27,7 +27,7 @@ namespace {
 
 using namespace trees;
 
-constexpr char kOutputHelp[] = "A .npy, .h5, .fits or .csv file";
+constexpr char kOutputHelp[] = "A .npy, .h5, .fits, .parquet or .csv file";
 
 struct Options {
   std::string path;
@@ -199,7 +199,8 @@ Action define_generate(CLI::App& app) {
 
 Action define_import(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  app.add_option("file", options->path, "A .npy, .h5, .fits, .csv or .txt file, or FILE:PART")
+  app.add_option("file", options->path,
+                 "A .npy, .h5, .fits, .parquet, .csv or .txt file, FILE:PART, or a HATS folder")
       ->required();
   CLI::Option* array = app.add_option("array", options->array, "The new array's name")->required();
   add_names_option(app, "--columns", options->columns, "Only these");

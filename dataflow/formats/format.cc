@@ -10,6 +10,7 @@
 #include "dataflow/formats/fits.h"
 #include "dataflow/formats/hdf5.h"
 #include "dataflow/formats/npy.h"
+#include "dataflow/formats/parquet.h"
 
 namespace epocharray::dataflow {
 namespace {
@@ -20,6 +21,7 @@ std::span<const Format> formats() {
       {{".h5", ".hdf5", ".hdf"}, open_hdf5, create_hdf5, nullptr, nullptr, true, add_hdf5_table},
       {{".fits", ".fit"}, open_fits, create_fits, encode_fits, nullptr, true},
       {{".csv"}, open_csv, create_csv, nullptr, write_csv},
+      {{".parquet", ".parq", ".pq"}, open_parquet, create_parquet, nullptr, write_parquet, true},
       {{".fits.gz", ".fit.gz", ".fz"}, open_fits},
       {{".ecsv", ".tsv", ".txt", ".dat"}, open_csv},
       {{".csv.gz", ".ecsv.gz", ".tsv.gz", ".txt.gz", ".dat.gz"}, open_csv},

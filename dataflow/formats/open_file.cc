@@ -13,6 +13,7 @@
 #include "base/hash.h"
 #include "dataflow/formats/finished_file.h"
 #include "dataflow/formats/format.h"
+#include "dataflow/formats/parquet.h"
 #include "dataflow/tables/file.h"
 #include "epocharray/job.hpp"
 #include "epocharray/outputs.hpp"
@@ -340,8 +341,11 @@ std::shared_ptr<const TableReader> open_file(Job& job, const std::string& path_a
   }
   const std::string path = path_and_part.substr(0, colon);
   const std::string part = colon == std::string::npos ? "" : path_and_part.substr(colon + 1);
-  const Format& format = format_of(path, Use::input);
-  const Location location{expand(path), part, key_columns, keeps_empty_rows};
+  std::error_code ignored;  // Opening it will say what is wrong.
+  const bool is_folder = std::filesystem::is_directory(path, ignored);
+  const Format& format = format_of(is_folder ? ".parquet" : path, Use::input);
+  const Location location{is_folder ? parquet_files_in(path) : expand(path), part, key_columns,
+                          keeps_empty_rows};
   std::ranges::for_each(location.paths, check_is_no_stream);
   return std::make_shared<StampedTable>(job, format, location);
 }

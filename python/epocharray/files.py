@@ -36,7 +36,7 @@ def import_file(job: Job, path: Path, name: str, columns: Names = (), check: boo
 
 
 def export(array: Array, path: Path, columns: Names = ()) -> None:
-    """Writes a .npy, .h5, .fits or .csv file, which has its name only once it is whole."""
+    """Writes a .npy, .h5, .fits, .parquet or .csv file, which is named only once it is whole."""
     from . import _science  # Only now, since it loads HDF5 and CFITSIO.
     with leading_joined():
         lost = _science.export_array(array._native, array._other_type(), os.fspath(path),

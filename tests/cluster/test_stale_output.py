@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from harness import TEST_PROGRAMS, wait_until
+from harness import EPOCHARRAY, TEST_PROGRAMS, wait_until
 
 CLUSTER = ("--workers", 3, "--cache", "16MiB", "--failure-timeout", 2)
 HOLDING = {"LD_PRELOAD": str(TEST_PROGRAMS / "libhold_calls.so")}
@@ -202,6 +202,18 @@ def test_a_worker_that_is_lost_while_it_writes_neighbours_changes_no_byte(start,
     os.kill(write.wait_for_pid(), signal.SIGKILL)
     assert "going on without it" in job.succeeds().stderr
     assert (folder / "out.npy").read_bytes() == (folder / "clean.npy").read_bytes()
+
+
+@pytest.mark.skipif(not EPOCHARRAY.with_name("epocharray-parquet").exists(), reason="no Arrow")
+def test_a_worker_that_is_lost_while_it_writes_parquet_changes_no_byte(start, folder):
+    start("generate", "uniform", "-n", 200_000, "-o", "in.parquet").succeeds()
+    start("knn", "in.parquet", "-o", "clean.parquet", *CLUSTER).succeeds()
+    write = Hold(folder, "write")
+    job = start("knn", "in.parquet", "-o", "out.parquet", *CLUSTER, "--max-restarts", 0,
+                env=HOLDING)
+    os.kill(write.wait_for_pid(), signal.SIGKILL)
+    assert "going on without it" in job.succeeds().stderr
+    assert (folder / "out.parquet").read_bytes() == (folder / "clean.parquet").read_bytes()
 
 
 def test_with_the_one_copy_of_a_temporary_store_a_killed_worker_changes_no_byte(start, folder):

@@ -36,7 +36,7 @@ def update(array: Any, keys: list[Key]) -> None:
 
 
 def read(array: Any, keys: list[Key]) -> float:
-    return sum(array[key].sum() for key in keys)
+    return float(sum(array[key].sum() for key in keys))
 
 
 def cpu_us(work: Callable[[], object], calls: int) -> float:

@@ -39,6 +39,7 @@ setup(version=re.search(r"epocharray VERSION (\S+)", pathlib.Path("CMakeLists.tx
       packages=["epocharray"],
       package_data={"epocharray": ["py.typed", "*.pyi"]},
       ext_modules=[Extension("epocharray._native", []), Extension("epocharray._science", [])],
-      data_files=[("bin", [os.path.relpath(path) for path in COMMANDS])],
+      data_files=[("bin", [os.path.relpath(path) for path in COMMANDS]),
+                  ("lib", [os.path.relpath(BUILD / "lib" / "libepocharray_hook.so")])],
       cmdclass={"build_ext": BuildWithCMake},
       options={"build": {"build_base": str(SCRATCH)}, "egg_info": {"egg_base": str(SCRATCH)}})

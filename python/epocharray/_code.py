@@ -1,5 +1,5 @@
 """Tells the library which modules the program uses, so that no run mixes two versions of one."""
-import gc
+import functools
 import os
 import sys
 import sysconfig
@@ -13,7 +13,6 @@ _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep
 _SYSTEM = ("/usr/lib/", "/usr/lib64/")  # Its packages may be updated under any job.
 
 _imported: set[str] = set()
-_run_before_join: Optional[set[str]] = set()
 
 
 def _report(file: object, name: str) -> None:
@@ -42,35 +41,18 @@ class _LaterImports:
 
 def _hear(event: str, arguments: tuple[Any, ...]) -> None:
     """Watches for files that are run by their path, as with runpy or spec_from_file_location."""
-    if event != "exec" or not isinstance(code := arguments[0], CodeType):
-        return
-    if _run_before_join is not None:
-        _run_before_join.add(code.co_filename)
-    elif code.co_filename not in _imported:
-        _report(code.co_filename, "")
+    if event == "exec" and isinstance(code := arguments[0], CodeType):
+        if code.co_filename not in _imported:
+            _report(code.co_filename, "")
 
 
-def _run_before_import() -> set[str]:
-    """The files that were run before there was a hook, and whose variables are still held."""
-    files = (each.get("__file__") for each in gc.get_objects()
-             if type(each) is dict and "__spec__" in each)
-    return {file for file in files if isinstance(file, str)}
-
-
+@functools.cache
 def report_modules() -> None:
     """Reports the modules that are loaded, and from now on each that will be."""
-    global _run_before_join
-    if _run_before_join is None:
-        return
+    sys.meta_path.insert(0, _LaterImports())
     for name, module in list(sys.modules.items()):
         if issubclass(type(module), ModuleType):  # Any use of a lazy module would load it.
             _report(object.__getattribute__(module, "__dict__").get("__file__"), str(name))
-    sys.meta_path.insert(0, _LaterImports())
-    files, _run_before_join = _run_before_join, None
-    for file in files - _imported:
-        _report(file, "")
-
-
-if "EPOCHARRAY_WORKER" in os.environ:
-    _run_before_join = _run_before_import()
     sys.addaudithook(_hear)
+    for file in set(map(os.fsdecode, _native.take_python_files())) - _imported:
+        _report(file, "")

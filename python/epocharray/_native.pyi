@@ -8,6 +8,7 @@ _Results = dict[str, Union[bytes, NDArray[Any]]]
 version: str
 
 def note_module(file: bytes, name: bytes) -> None: ...
+def take_python_files() -> list[bytes]: ...
 
 class Intent:
     read: ClassVar[Intent]

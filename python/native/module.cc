@@ -8,6 +8,11 @@ PYBIND11_MODULE(_native, module) {
   module.attr("version") = EPOCHARRAY_VERSION;
   py::register_local_exception_translator(translate_error);
   module.def("note_module", epocharray::note_module);
+  module.def("take_python_files", [] {
+    py::list files;
+    for (const std::string& file : epocharray::take_python_files()) files.append(py::bytes(file));
+    return files;
+  });
   bind_arrays(module);
   bind_job(module);
   bind_store(module);

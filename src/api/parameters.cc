@@ -26,6 +26,14 @@ std::string summary_of(std::string_view value) {
 }
 
 std::string why_code_is_refused(const std::string& file) {
+  if (file == kHook) {
+    return fmt::format(
+        "this job can't be compared with the run that it continues: one of the two has run without "
+        "the launcher's libepocharray_hook.so, so code that it has used and unloaded may have "
+        "changed. If you have changed none, add --may-differ '{}'. For later runs, keep that "
+        "library in ../lib beside the command, and let wrappers and containers pass on LD_PRELOAD",
+        file);
+  }
   return fmt::format(
       "this job is not like the run that it continues: {0} has changed since that run loaded it. "
       "Put it back. If you have mended or upgraded it, and the saved phases are still right, use "
@@ -60,9 +68,15 @@ void Parameters::declare(std::string_view name, std::string_view value) {
                                summary, known->second));
 }
 
-std::optional<std::string> Parameters::compare_with(const Metadata& metadata, uint64_t run) {
+std::optional<std::string> Parameters::compare_with(const Metadata& metadata, uint64_t run,
+                                                    bool is_job_new) {
   const std::lock_guard lock(mutex_);
   if (reloaded_file_) return why_code_is_refused(*reloaded_file_);
+  const auto of_code = [](const char* name) { return kOfCode + std::string(name); };
+  if (is_job_new && sync_ == Sync::all && unsaved_.contains(of_code(kHook)) &&
+      metadata.parameter_of(run, of_code(kUnseenCode)) != nullptr) {
+    return why_code_is_refused(kHook);
+  }
   for (auto mine = unsaved_.begin(); mine != unsaved_.end();) {
     const bool is_code = files_.contains(mine->first);
     const std::string* saved =
@@ -117,7 +131,8 @@ void Client::check_parameters() {
   parameters_.expect(has_committed_ ? Sync::news : replaces ? Sync::replacement : Sync::all);
   if (parameters_.are_all_saved()) return;
   const std::optional<std::string> difference = runtime_.enter([&](Worker& worker) {
-    return parameters_.compare_with(phases_of(worker), run_in_store(worker, rank_info_.run));
+    return parameters_.compare_with(phases_of(worker), run_in_store(worker, rank_info_.run),
+                                    !rank_info_.was_under_way);
   });
   if (!difference) return;
   // The others are right, and need not stop for a worker that has come with the wrong value.

@@ -29,8 +29,8 @@ class Parameters {
   void expect(Sync sync) { sync_ = sync; }
   bool are_all_saved() const;
   /// Notes which values the run has saved. If it has saved another one, returns the error's
-  /// message, now and at every later call.
-  std::optional<std::string> compare_with(const Metadata& metadata, uint64_t run);
+  /// message, now and at every later call. `is_job_new` holds until the job's first commit.
+  std::optional<std::string> compare_with(const Metadata& metadata, uint64_t run, bool is_job_new);
   void add_unsaved_to(wire::Outcome& contribution) const;
 
  private:

@@ -27,7 +27,23 @@ std::string state_of(const fs::path& file, bool has_stamp) {
          fs::canonical(file, ignored).string();
 }
 
+/// The launcher's own value of the variable keeps its precedence.
+std::string appended(const std::string& variable, const std::string& entry) {
+  const char* own = getenv(variable.c_str());
+  return variable + "=" + (own != nullptr && *own != '\0' ? std::string(own) + ":" : "") + entry;
+}
+
 }  // namespace
+
+std::vector<std::string> hook_environment() {
+  std::error_code ignored;
+  const fs::path prefix = fs::read_symlink("/proc/self/exe", ignored).parent_path().parent_path();
+  const fs::path hook = prefix / "lib/libepocharray_hook.so";
+  if (!fs::exists(hook, ignored)) return {};
+  if (hook.native().find(' ') == std::string::npos) return {appended("LD_PRELOAD", hook)};
+  // The loader splits LD_PRELOAD at spaces too.
+  return {appended("LD_PRELOAD", hook.filename()), appended("LD_LIBRARY_PATH", hook.parent_path())};
+}
 
 CodeWatch::CodeWatch(const JobOptions& options) {
   for (const std::string& name : options.may_differ) ignore(name);

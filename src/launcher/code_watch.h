@@ -10,6 +10,10 @@
 
 namespace epocharray {
 
+/// The variables, as NAME=VALUE, that make a program load launcher/hook/hook.h. None if that is not
+/// installed beside the command.
+std::vector<std::string> hook_environment();
+
 class CodeWatch {
  public:
   /// Notes the files that the command names, except those of --may-differ.

@@ -319,6 +319,8 @@ void Supervisor::start(Worker& worker) {
   }
   const std::string prefix = options_.quiet ? "" : fmt::format("[{}] ", worker.settings.name);
   Process::Plan plan{options_.program, worker_environment(worker.settings)};
+  if (options_.command.empty())
+    std::ranges::copy(hook_environment(), std::back_inserter(plan.environment));
   plan.outputs = {[prefix](std::string_view line) { pass_on(STDOUT_FILENO, prefix, line); },
                   [prefix, &worker](std::string_view line) {
                     pass_on(STDERR_FILENO, prefix, line);

@@ -52,6 +52,8 @@ class Slurm:
             made.mkdir()
             os.chown(made, USER.pw_uid, USER.pw_gid)
         shutil.copy(EPOCHARRAY, self.home)  # The build may lie where that user can't go.
+        (libraries := self.home.parent / "lib").mkdir(exist_ok=True)
+        shutil.copy(EPOCHARRAY.parent.parent / "lib/libepocharray_hook.so", libraries)
 
     def disk(self, host):
         return self._folder / f"disk-{host}"

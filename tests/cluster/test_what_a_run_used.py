@@ -109,6 +109,8 @@ LOADS = {
     "by path": ("other/model.py", "import runpy; runpy.run_path('other/model.py')"),
     "zipped": ("all.zip", "sys.path.append('all.zip'); from model import STEP"),
     "library": ("model.so", "STEP = ctypes.CDLL('./model.so').step()"),
+    "unloaded": ("model.so", "import _ctypes; model = ctypes.CDLL('./model.so'); os.chdir('..')\n"
+                             "_ctypes.dlclose(model._handle); os.chdir(sys.path[0])"),
     "no build id": ("model.so", "STEP = ctypes.CDLL('./model.so').step()"),
 }
 
@@ -118,7 +120,7 @@ def install(folder, way, version):
     path.parent.mkdir(exist_ok=True)
     if path.suffix == ".so":
         compile_c(f"int step() {{ return 1; }} int version = {version};", path, "-shared",
-                  "-Wl,--build-id=" + ("sha1" if way == "library" else "none"))
+                  "-Wl,--build-id=" + ("none" if way == "no build id" else "sha1"))
     elif path.suffix == ".zip":
         with zipfile.ZipFile(path, "w") as archive:
             archive.writestr(zipfile.ZipInfo("model.py"), f"STEP = 1  # {version}")
@@ -152,6 +154,8 @@ def test_a_resume_compares_a_library_that_is_patched_under_its_build_id(run, wri
 
 @pytest.mark.parametrize("runs", [
     "import runpy; model = runpy.run_path('model.py')",
+    "import runpy; runpy.run_path('model.py')",
+    "import sys, model; del model, sys.modules['model']",
     "from importlib.util import *; spec = spec_from_file_location('m', 'model.py')\n"
     "spec.loader.exec_module(model := module_from_spec(spec)); del spec"])
 def test_a_resume_compares_a_file_that_is_run_before_the_import(run, folder, runs):
@@ -161,6 +165,39 @@ def test_a_resume_compares_a_file_that_is_run_before_the_import(run, folder, run
     install(folder, "module", 2)
     (folder / "hold").unlink()
     assert advice_of(run("--resume", *PROGRAM))[1] == str(folder / "model.py")
+
+
+def test_a_library_is_the_same_code_whether_or_not_it_is_unloaded(run, write, folder):
+    write(before="import _ctypes; model = ctypes.CDLL('./model.so')\n"
+                 "if os.path.exists('hold'): _ctypes.dlclose(model._handle)")
+    install(folder, "library", 1)
+    words = "--", sys.executable, "-X", "dev", "adds.py"
+    stop(run(*words))
+    install(folder, "library", 2)
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *words))[1] == str(folder / "model.so")
+    install(folder, "library", 1)
+    finish(folder, run("--resume", *words))
+
+
+@pytest.mark.parametrize("unwatched", [(True, True), (True, False), (False, True)])
+def test_a_resume_is_refused_if_a_wrapper_has_dropped_the_hook(run, folder, unwatched):
+    (folder / "wrapper").write_text(
+        f"if [ -e unwatched ]; then unset LD_PRELOAD; fi; exec {sys.executable} adds.py")
+    words = "--", "sh", "wrapper"
+    if unwatched[0]:
+        (folder / "unwatched").touch()
+    job = run(*words, workers=3)
+    wait_for_holders(job, 3)
+    job.signal_machine("machine-2", signal.SIGKILL)
+    wait_for_holders(job, 4)
+    stop(job)
+    (folder / "unwatched").unlink(missing_ok=True)
+    if unwatched[1]:
+        (folder / "unwatched").touch()
+    advice = advice_of(run("--resume", *words, workers=3))
+    assert advice[1] == "unloaded-code"
+    finish(folder, run("--resume", *advice, *words, workers=3))
 
 
 @pytest.mark.parametrize("store", ["store", "new"])

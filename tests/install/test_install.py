@@ -81,6 +81,33 @@ def test_the_folder_of_make_dist_has_every_product_and_can_be_moved(folder, shel
     assert "/dist/lib/libcfitsio" in loaded
 
 
+UNLOADS = """
+#include <dlfcn.h>
+#include <epocharray/epocharray.h>
+static ea_status nothing(ea_phase* phase, void* context) { return EA_OK; }
+int main(int words, char** word) {
+  ea_job* job;
+  dlclose(dlopen("./model.so", RTLD_NOW));
+  if (ea_join(&job) == EA_OK && ea_run_phase(job, "use", nothing, 0) == EA_OK) return ea_leave(job);
+  ea_fail(job, ea_last_error());
+  return 1;
+}
+"""
+
+
+def test_a_resume_compares_what_a_sanitized_c_program_unloads(folder, shell):
+    (folder / "unloads.c").write_text(UNLOADS)
+    printed = shell(f"""cmake --install {BUILD} --prefix 'a prefix' >/dev/null
+        cc -fsanitize=address unloads.c $(pkg-config --cflags --libs epocharray) -o unloads
+        export ASAN_OPTIONS=detect_leaks=0
+        for step in 1 1 2; do
+          echo "int step = $step;" | cc -shared -xc - -o model.so
+          'a prefix/bin/epocharray' run --resume --workers 1 --dir store -- ./unloads 2>&1 &&
+            echo went on
+        done || true""", folder)
+    assert printed.count("went on") == 2 and "model.so has changed" in printed
+
+
 def test_a_c_program(start, programs):
     job = start("run", *CLUSTER, "--", programs / "squares").succeeds()
     assert f"the sum is {sum(i * i for i in range(10**6))}\n" in job.stdout

@@ -263,3 +263,4 @@ def test_pip_installs_the_package_and_the_command(folder):
                     "store", "--", programs / "python", WORKERS, "phases"],
                    cwd=folder, env=clean, check=True, timeout=300)
     assert list(folder.glob("env/lib/*/site-packages/epocharray/_native.pyi"))
+    assert (folder / "env/lib/libepocharray_hook.so").exists()

@@ -1,5 +1,6 @@
 #include "launcher/link/loaded_code.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <fnmatch.h>
 #include <link.h>
@@ -13,6 +14,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "launcher/hook/hook.h"
 #include "launcher/link/command.h"
 #include "launcher/link/file_states.h"
 #include "launcher/link/launcher_link.h"
@@ -24,13 +26,25 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOwnProgram = "/proc/self/exe";
 
+/// Null if the launcher's library is not loaded.
+template <class Function>
+Function* of_hook(const char* name) {
+  return reinterpret_cast<Function*>(dlsym(RTLD_DEFAULT, name));
+}
+
+void add_to_list(const char* file, void* list) {
+  static_cast<std::vector<std::string>*>(list)->emplace_back(file);
+}
+
 struct Loaded {
+  decltype(ea_hook_take_libraries)* const take_libraries =
+      of_hook<decltype(ea_hook_take_libraries)>("ea_hook_take_libraries");
   std::mutex mutex;
   fs::path first_folder = fs::absolute(".").lexically_normal();
   std::map<std::string, std::string> extensions;  ///< Their names, by file.
   std::map<std::string, std::string> files;       ///< By name.
   std::set<std::string> objects;                  ///< Each one's file and build id.
-  std::vector<Code> news;
+  std::vector<Code> news{{kHook, kHook, take_libraries != nullptr ? "watched" : "unwatched"}};
 };
 
 Loaded& loaded() {
@@ -60,6 +74,11 @@ void add(Code code) {
   all.news.push_back(std::move(code));
 }
 
+void note_unseen_code() {
+  const std::lock_guard lock(loaded().mutex);
+  loaded().news.push_back({kUnseenCode, kHook, "some"});
+}
+
 struct Objects {
   struct Object {
     std::string file, build_id;
@@ -67,6 +86,7 @@ struct Objects {
   };
   std::vector<Object> all;
   std::set<std::string> needed;  ///< The names by which they have asked for each other.
+  bool has_unloaded_any = false;
 };
 
 template <class T>
@@ -102,20 +122,61 @@ void add_needed(const ElfW(Dyn) * entries, uintptr_t base, std::set<std::string>
   }
 }
 
+/// `start` is where the segment's bytes are in memory.
+void add_segment(const ElfW(Phdr) & segment, uintptr_t start, Objects::Object& object) {
+  object.loaded_bytes =
+      std::max<uintmax_t>(object.loaded_bytes, segment.p_offset + segment.p_filesz);
+  if (segment.p_type == PT_NOTE) object.build_id += build_id_in(start, segment);
+}
+
 int add_object(dl_phdr_info* object, size_t /*size*/, void* list) {
-  static std::atomic<uint64_t> loads_seen = 0;
+  static std::atomic<uint64_t> changes_seen = 0;
   Objects& objects = *static_cast<Objects*>(list);
-  if (objects.all.empty() && loads_seen.exchange(object->dlpi_adds) == object->dlpi_adds) return 1;
+  const uint64_t changes = object->dlpi_adds + object->dlpi_subs;
+  if (objects.all.empty() && changes_seen.exchange(changes) == changes) return 1;
+  objects.has_unloaded_any = object->dlpi_subs != 0;
   Objects::Object& added = objects.all.emplace_back(Objects::Object{object->dlpi_name});
   for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
     const uintptr_t start = object->dlpi_addr + segment.p_vaddr;
-    added.loaded_bytes =
-        std::max<uintmax_t>(added.loaded_bytes, segment.p_offset + segment.p_filesz);
-    if (segment.p_type == PT_NOTE) added.build_id += build_id_in(start, segment);
+    add_segment(segment, start, added);
     if (segment.p_type == PT_DYNAMIC)
       add_needed(at_address<ElfW(Dyn)>(start), object->dlpi_addr, objects.needed);
   }
   return 0;
+}
+
+/// Nothing if the library's file is gone too, like one that the program has compiled for itself.
+std::optional<Objects::Object> object_in_file(const std::string& path) {
+  constexpr uint64_t kMaxNoteBytes = 1 << 20;
+  std::ifstream file(path, std::ios::binary);
+  const auto read = [&](uint64_t offset, void* into, size_t bytes) {
+    return !file.seekg(std::streamoff(offset)).read(static_cast<char*>(into), long(bytes)).fail();
+  };
+  ElfW(Ehdr) header{};
+  if (!read(0, &header, sizeof header)) return std::nullopt;
+  Objects::Object object{path};
+  for (size_t i = 0; i < header.e_phnum; ++i) {
+    ElfW(Phdr) segment{};
+    if (!read(header.e_phoff + i * sizeof segment, &segment, sizeof segment)) break;
+    segment.p_memsz = segment.p_type == PT_NOTE ? std::min(segment.p_memsz, kMaxNoteBytes) : 0;
+    std::vector<char> notes(segment.p_memsz);
+    read(segment.p_offset, notes.data(), notes.size());
+    add_segment(segment, reinterpret_cast<uintptr_t>(notes.data()), object);
+  }
+  return object;
+}
+
+/// Adds the libraries that have been unloaded since the last call.
+void add_unloaded(Objects& objects) {
+  if (loaded().take_libraries == nullptr) return note_unseen_code();
+  std::vector<std::string> files;
+  loaded().take_libraries(add_to_list, &files);
+  std::set<std::string> present;
+  for (const Objects::Object& object : objects.all) present.insert(whole_path(object.file));
+  for (const std::string& file : files) {
+    if (present.contains(whole_path(file))) continue;
+    if (auto object = object_in_file(file)) objects.all.push_back(std::move(*object));
+  }
 }
 
 /// Nothing if the object is known, or is the system's.
@@ -159,6 +220,13 @@ std::string digest_of_bytes(const fs::path& file) {
 
 }  // namespace
 
+std::vector<std::string> take_python_files() {
+  std::vector<std::string> files;
+  auto* const take = of_hook<decltype(ea_hook_take_python_files)>("ea_hook_take_python_files");
+  if (take == nullptr || !take(add_to_list, &files)) note_unseen_code();
+  return files;
+}
+
 void note_module(const std::string& file, const std::string& name) {
   std::error_code ignored;
   fs::path path = whole_path(file);
@@ -174,6 +242,7 @@ void note_module(const std::string& file, const std::string& name) {
 void note_libraries() {
   Objects objects;
   dl_iterate_phdr(add_object, &objects);
+  if (objects.has_unloaded_any) add_unloaded(objects);
   for (const Objects::Object& object : objects.all) {
     std::optional<Code> code = name_if_new(object, objects);
     if (!code) continue;

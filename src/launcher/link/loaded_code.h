@@ -14,6 +14,14 @@ struct Code {
   std::string digest;  ///< Of its bytes.
 };
 
+/// The name of a piece of code whose digest says whether the process has launcher/hook/hook.h.
+inline constexpr char kHook[] = "unloaded-code";
+/// The name of one that a process has only if it may have used code that it has not seen.
+inline constexpr char kUnseenCode[] = "unseen code";
+
+/// For Python: the files that it has run so far. Call it once.
+std::vector<std::string> take_python_files();
+
 /// For Python. `name` is empty for a file that is run by its path. Give an extension module before
 /// it is loaded.
 void note_module(const std::string& file, const std::string& name);

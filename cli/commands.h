@@ -37,6 +37,8 @@ Action define_match(CLI::App& app);
 Action define_pairs(CLI::App& app);
 Action define_fof(CLI::App& app);
 Action define_nbody(CLI::App& app);
+Action define_mesh(CLI::App& app);
+Action define_power(CLI::App& app);
 
 Action define_bench_job(CLI::App& app);
 Action define_bench_failover(CLI::App& app);

@@ -42,7 +42,7 @@ constexpr Command kCommands[] = {
     {"drain", "Takes this host out of a running job, with no abort", define_drain},
     {"drop", "Removes arrays and saved trees from a store", define_drop},
     {"discard", "Frees the old folders that were set aside on this host", define_discard},
-    {"generate", "Makes synthetic points", define_generate},
+    {"generate", "Makes synthetic points, or a simulation's initial conditions", define_generate},
     {"import", "Copies a file into a new array of a store", define_import},
     {"export", "Copies an array of a store into a file", define_export},
     {"tree", "Builds a tree once, and saves it in a store for later commands", define_tree},
@@ -51,6 +51,8 @@ constexpr Command kCommands[] = {
     {"pairs", "Counts pairs of points by their distance", define_pairs},
     {"fof", "Finds friends-of-friends groups", define_fof},
     {"nbody", "Moves points under their own gravity", define_nbody},
+    {"mesh", "Deposits the points' mass on a mesh or a map", define_mesh},
+    {"power", "Measures the points' power spectrum", define_power},
 };
 
 constexpr Command kBenchmarks[] = {

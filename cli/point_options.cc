@@ -123,4 +123,16 @@ void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns) {
                  "The column with the mass; or a number, the mass of every body");
 }
 
+void add_cosmology_option(CLI::App& app, trees::GivenCosmology& cosmology) {
+  app.add_option_function<std::vector<std::string>>(
+         "--cosmology",
+         [&cosmology](const std::vector<std::string>& words) {
+           cosmology = trees::parse_cosmology(words);
+         },
+         "What the header lacks, as in Om=0.31,h=0.68,Or=7.9e-5,w0=-1,wa=0; or only OMEGA_M,h")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("NAME=VALUE,...");
+}
+
 }  // namespace epocharray::cli

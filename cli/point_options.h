@@ -2,6 +2,7 @@
 #pragma once
 
 #include "options.h"
+#include "trees/tasks/given_cosmology.h"
 #include "trees/tasks/inputs.h"
 
 namespace epocharray::cli {
@@ -16,5 +17,6 @@ void add_reference_options(CLI::App& app, trees::PointInput& references, const s
 void accept_units_in_lengths(CLI::App& app, trees::InputOptions& options);
 /// --velocity and --mass.
 void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns);
+void add_cosmology_option(CLI::App& app, trees::GivenCosmology& cosmology);
 
 }  // namespace epocharray::cli

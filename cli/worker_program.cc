@@ -246,20 +246,21 @@ bool is_checkpoint_to_read(const std::string& folder) {
 }
 
 Action worker_program(CLI::App& app, const ClusterDefaults& defaults, Action worker_main) {
-  return
-      [options = add_job_options(app, defaults), defaults, worker_main = std::move(worker_main)] {
-        if (std::optional<Settings> settings = settings_from_launcher()) {
-          settings->command.is_own = true;  // The launcher can't see that behind a wrapper.
-          replace_own_settings(*settings);
-          keep_arenas_small(*settings);
-          return worker_main();
-        }
-        hold_back_usr1();
-        if (defaults.needs_store) require_store(options->folder);
-        if (defaults.takes_whole_host) fit_to_host(*options);
-        name_command(*options);
-        return run_locally(*options);
-      };
+  return [&app, options = add_job_options(app, defaults), defaults,
+          worker_main = std::move(worker_main)] {
+    if (std::optional<Settings> settings = settings_from_launcher()) {
+      settings->command.is_own = true;  // The launcher can't see that behind a wrapper.
+      replace_own_settings(*settings);
+      keep_arenas_small(*settings);
+      return worker_main();
+    }
+    hold_back_usr1();
+    if (defaults.needs_store) require_store(options->folder);
+    if (defaults.is_long && defaults.is_long(app)) options->announces_resources = true;
+    if (options->announces_resources) fit_to_host(*options);
+    name_command(*options);
+    return run_locally(*options);
+  };
 }
 
 }  // namespace epocharray::cli

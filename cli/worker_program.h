@@ -20,6 +20,8 @@ struct ClusterDefaults {
   /// The command is a long computation: it gets workers for all cores, and prints how many it has.
   bool takes_whole_host = false;
   uint64_t wanted_cache_bytes = 0;  ///< As in JobOptions.
+  /// For a command that is such a computation only with some arguments. It is asked after parsing.
+  bool (*is_long)(const CLI::App& app) = nullptr;
 };
 
 /// Adds --workers, --machines, --cache, --dir and the like. The action calls `worker_main` if this

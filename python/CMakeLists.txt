@@ -22,7 +22,7 @@ function(ea_python_package name suffix)
   target_link_options(${name}_native PRIVATE -Wl,-Bsymbolic-functions)
 
   add_library(${name}_science MODULE native/files.cc native/in_process.cc native/neighbours.cc
-              native/options.cc native/science.cc)
+              native/meshes.cc native/options.cc native/science.cc)
   target_link_libraries(${name}_science PRIVATE ${name}_native ea_launcher_link ea_tree_tasks)
   target_link_options(${name}_science PRIVATE -Wl,--exclude-libs,ALL)
 

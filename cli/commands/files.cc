@@ -13,6 +13,7 @@
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/store_folder.h"
 #include "launcher/local_cluster.h"
+#include "lpt_options.h"
 #include "options.h"
 #include "temporary_store.h"
 #include "trees/files/input.h"
@@ -29,6 +30,15 @@ using namespace trees;
 
 constexpr char kOutputHelp[] = "A .npy, .h5, .fits, .parquet or .csv file";
 
+constexpr char kGenerateHelp[] =
+    R"(The records have the fields id, position, velocity and mass. The masses add up to 1. But lpt
+displaces a lattice to second order, in Mpc/h, km/s and 1e10 solar masses/h. In HDF5 that is a
+GADGET snapshot.
+
+Examples: epocharray generate clustered -n 1000000 -o points.npy
+          epocharray generate lpt --side 256 --box 400 --redshift 49 --power camb_matterpower.dat \
+              --cosmology Om=0.31,h=0.68 -o ics.hdf5)";
+
 struct Options {
   std::string path;
   std::string array;
@@ -37,6 +47,8 @@ struct Options {
   uint64_t count = 0;
   uint64_t seed = 1;
   bool unchecked = false;
+  bool json = false;
+  LptTask lpt;
   std::optional<uint64_t> back_to_epoch;
 };
 
@@ -124,6 +136,21 @@ int to_array(Job& job, const std::shared_ptr<const TableReader>& table, const Op
   return 0;
 }
 
+bool is_lpt(const CLI::App& app) { return app["distribution"]->as<std::string>() == "lpt"; }
+
+int make_initial_conditions(Job& job, const Options& options) {
+  LptTask task = options.lpt;
+  task.seed = options.seed;
+  task.output =
+      options.array.empty() ? Destination{options.path} : Destination{options.array, true};
+  if (task.output.is_array && job.exists(options.array))
+    throw UsageError(fmt::format("the store has an array '{}' already", options.array));
+  const Report report = generate_lpt(job, task);
+  report_result(options.json ? report.figures.dump() : report.text);
+  job.leave();
+  return 0;
+}
+
 int export_as_worker(const Options& options) {
   Job job = join_to_read(*settings_from_launcher());
   const auto table =
@@ -175,26 +202,34 @@ int export_array(const CLI::App& app, const Options& options, JobOptions cluster
 Action define_generate(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.add_option("distribution", options->distribution,
-                 "The main job's points are the clustered ones")
+                 "The main job's points are the clustered ones. lpt makes initial conditions")
       ->required()
-      ->check(CLI::IsMember({"uniform", "plummer", "clustered"}));
-  app.add_option("-n,--points", options->count, "How many")->required()->check(not_negative());
+      ->check(CLI::IsMember({"uniform", "plummer", "clustered", "lpt"}));
+  const CLI::Option* count =
+      app.add_option("-n,--points", options->count, "How many, except for lpt")
+          ->check(not_negative());
   app.add_option("--seed", options->seed, "The same seed gives the same points")
       ->capture_default_str();
+  add_lpt_options(app, options->lpt, options->json);
   CLI::App* target = app.add_option_group("Where to")->require_option(1);
   target->add_option("-o,--output", options->path, kOutputHelp);
   CLI::Option* array = target->add_option("--array", options->array, "A new array in the store");
-  app.footer(
-      "The records have the fields id, position, velocity and mass. The masses add up to 1.\n\n"
-      "Example: epocharray generate clustered -n 1000000 -o points.npy");
-  Action action = worker_program(app, {}, [options] {
+  app.footer(kGenerateHelp);
+  Action action = worker_program(app, {.is_long = is_lpt}, [&app, options] {
     Job job = Job::join();
+    if (is_lpt(app)) return make_initial_conditions(job, *options);
     const auto table = std::make_shared<GeneratedTable>(*options);
     return options->array.empty() ? to_file(job, *table, options->path)
                                   : to_array(job, table, *options);
   });
   require_dir_for(app, array);
-  return action;
+  return [=, &app] {
+    check_lpt_options(app, is_lpt(app));
+    if (count->empty() != is_lpt(app))
+      throw UsageError(is_lpt(app) ? "lpt takes --side, not --points"
+                                   : "--points is required (see --help)");
+    return action();
+  };
 }
 
 Action define_import(CLI::App& app) {

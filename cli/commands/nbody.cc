@@ -131,15 +131,7 @@ void add_step_options(CLI::App& app, NbodyTask& task) {
   // a header means an expanding universe. Use it if yours does not (journal/comoving-steps.md).
   app.add_flag("--static", task.is_static,
                "Space does not expand, although the header has a cosmology");
-  app.add_option_function<std::vector<std::string>>(
-         "--cosmology",
-         [&task](const std::vector<std::string>& words) {
-           task.cosmology = parse_cosmology(words);
-         },
-         "What the header lacks, as in Om=0.31,h=0.68,Or=7.9e-5,w0=-1,wa=0; or only OMEGA_M,h")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->type_name("NAME=VALUE,...");
+  add_cosmology_option(app, task.cosmology);
 }
 
 }  // namespace

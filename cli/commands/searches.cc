@@ -4,13 +4,8 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
-#include "inspection/visit.h"
-#include "launcher/link/launcher_link.h"
 #include "numbers.h"
-#include "point_options.h"
-#include "worker_program.h"
+#include "task_program.h"
 
 namespace epocharray::cli {
 namespace {
@@ -51,29 +46,6 @@ table, so the file is not needed again. `ls` lists saved trees, and `drop` remov
 
 Example: epocharray tree snap_099.0.hdf5:PartType1 --name dark --dir store
          epocharray fof dark --link 0.04 -o haloes.h5 --dir store)";
-
-struct Report {
-  Json figures;
-  std::string text;
-};
-
-/// Adds --json, and makes a command of a task.
-template <class Task>
-Action task_program(CLI::App& app, std::shared_ptr<Task> task, Report (*run)(Job&, const Task&)) {
-  auto json = std::make_shared<bool>();
-  // For scripts, and off since people read text. No gain was measured; no journal entry has it.
-  app.add_flag("--json", *json, "End with the figures as one line of JSON");
-  accept_units_in_lengths(app, task->input);
-  return worker_program(app, {.takes_whole_host = true}, [=] {
-    Job job =
-        std::is_same_v<Task, TreeTask> ? Job::join() : join_to_search(*settings_from_launcher());
-    task->input.explain = [&](const std::string& line) { print_once(job, line); };
-    const Report report = run(job, *task);
-    report_result(*json ? report.figures.dump() : report.text);
-    job.leave();
-    return 0;
-  });
-}
 
 Report fof(Job& job, const FofTask& task) {
   const FofOutcome outcome = run_fof(job, task);

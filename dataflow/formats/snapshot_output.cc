@@ -41,7 +41,7 @@ class SnapshotMaker {
       : path_(path), shape_(shape), header_(shape.header), file_(create(path, shape)) {}
 
   std::vector<Placement> make() {
-    if (!shape_.source->snapshot_file.empty()) copy_groups();
+    if (shape_.source != nullptr && !shape_.source->snapshot_file.empty()) copy_groups();
     const Snapshot copied(*file_);
     // Only SWIFT stores peculiar velocities as they are.
     is_swift_ = copied.is_from_swift() || (!copied.has_units() && header_.cosmology &&
@@ -291,7 +291,7 @@ class SnapshotMaker {
     for (const Column& column : shape_.columns[index]) {
       places.push_back(add_dataset(*particles, path_, header_.kinds[index].rows, column));
     }
-    if (!shape_.source->kind_tables.empty()) {
+    if (shape_.source != nullptr && !shape_.source->kind_tables.empty()) {
       const Handle source = open_for_reading(shape_.source->kind_tables[index]->snapshot_file);
       for (const Column& column : shape_.columns[index]) {
         // The forces are new, and SWIFT's old ones may have had another power of the scale factor.

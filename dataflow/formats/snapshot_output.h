@@ -9,8 +9,8 @@ struct SnapshotShape {
   TableHeader header;  ///< With the kinds.
   /// The datasets of each kind.
   std::vector<Columns> columns;
-  /// The table that the particles came from. If that is a snapshot, its header's groups and its
-  /// datasets' attributes are copied, and brought up to date.
+  /// The table that the particles came from, if any. If that is a snapshot, its header's groups and
+  /// its datasets' attributes are copied, and brought up to date.
   const TableReader* source = nullptr;
   /// The units to write if the source has no header that names them. Each may be empty.
   std::string length_unit, velocity_unit, mass_unit;

@@ -131,6 +131,10 @@ Json json_of(const TableHeader& header, const Columns& columns) {
   if (!header.foreign_kernel.empty()) json["foreign_kernel"] = header.foreign_kernel;
   put(json, "run", header.run);
   put(json, "link", header.link);
+  for (const auto& [name, value] : header.settings) {
+    Json& entry = json["settings"][name];
+    std::visit([&](const auto& given) { entry = given; }, value);
+  }
   if (!header.other_particles.empty()) json["other_particles"] = header.other_particles;
   if (!header.left_out.empty()) json["left_out"] = header.left_out;
   if (header.has_unread_names) json["unread_names"] = true;
@@ -191,6 +195,11 @@ void decode_annotations(const std::string& text, TableReader& table) try {
   header.foreign_kernel = json.value("foreign_kernel", header.foreign_kernel);
   get(json, "run", header.run);
   get(json, "link", header.link);
+  const Json settings = json.value("settings", Json::object());
+  for (const auto& [name, value] : settings.items()) {
+    if (value.is_number()) header.settings[name] = value.get<double>();
+    if (value.is_string()) header.settings[name] = value.get<std::string>();
+  }
   header.other_particles = json.value("other_particles", header.other_particles);
   add_new_names(json.value("left_out", std::vector<std::string>()), header.left_out);
   header.has_unread_names = json.value("unread_names", header.has_unread_names);

@@ -9,6 +9,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "dataflow/passes/layout.h"
@@ -113,6 +114,9 @@ struct TableHeader {
   std::optional<RunRecord> run;
   /// For a catalogue of groups: the linking length, in the unit of its centres, or in degrees.
   std::optional<double> link;
+  /// Other numbers and words with which a command made the rows, such as a mesh's scheme. They are
+  /// a record for the user, and change no later answer.
+  std::map<std::string, std::variant<double, std::string>> settings;
   /// The snapshot's kinds of particle that are not among these rows.
   std::vector<std::string> other_particles;
   /// What the rows' file had that fits in no row of fixed size, such as lists of varying length.

@@ -19,6 +19,7 @@ from .errors import (CacheExhausted, DataUnavailable, EpochAborted, Error, Fence
                      OutOfDisk, Overlap, Overtaken, UsageError)
 from .files import export, import_file
 from .job import Job, join
+from .meshes import Spectrum, deposit, fft, generate_lpt, mesh, power
 from .phase import Phase, Results
 from .science import Groups, Run, Totals, fof, knn, match, nbody, pairs, tree
 from .store import SavedArray, Store
@@ -30,6 +31,7 @@ __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results", "Store", "SavedArray",
     "import_file", "export", "tree", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
     "Tree", "Neighbours",
+    "deposit", "mesh", "power", "fft", "generate_lpt", "Spectrum",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",
 ]

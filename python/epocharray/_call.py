@@ -75,7 +75,8 @@ class Call(contextlib.ExitStack):
 
     def run(self, default_array: Optional[str], **callbacks: Any) -> dict[str, Any]:
         """Returns the command's figures. `default_array` is None for a call that writes no table."""
-        is_search = self.command in SEARCHES and (not self.output or _is_file(self.output))
+        is_search = (self.command in (*SEARCHES, "mesh", "power")
+                     and (not self.output or _is_file(self.output)))
         if self.job is not None and is_search:
             self._allow_scratch(self.job, None if self.output else default_array)
         rows = self._take_inputs()

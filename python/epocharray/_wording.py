@@ -13,6 +13,7 @@ _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", 
 _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-members", "name",
              "output", "G", "softening", "kernel", "accuracy", "steps", "until", "to-redshift",
              "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at")
+_OF_MESHES = ("cells", "scheme", "project", "redshift-space", "side", "redshift", "power", "order")
 # With a job, these are no arguments of a call, but options of `epocharray run`.
 _OF_CLUSTER = ("workers", "machines", "threads", "cache", "disk", "dir", "block-size", "resume",
                "resume-changed", "start-over")
@@ -28,7 +29,7 @@ _OPTION = re.compile(r"""(?<![^\s(])--(?P<name>[A-Za-z][\w-]*)(?![\w-]|\.\w)
 
 def with_arguments(message: str, call: str, has_job: bool) -> str:
     """`--velocity 0` becomes `velocity=0`. Other words with dashes may be the user's, and stay."""
-    known = {*_FLAGS, *_COLUMNS, *_SETTINGS, *_OF_CLUSTER} - set(_OF_CLUSTER if has_job else ())
+    known = {*_FLAGS, *_COLUMNS, *_SETTINGS, *_OF_MESHES, *(() if has_job else _OF_CLUSTER)}
 
     def argument(found: "re.Match[str]") -> str:
         name, value = found["name"], found["value"]

@@ -43,6 +43,11 @@ trees::PointInput Options::table(const std::string& role, const std::string& pre
   return input;
 }
 
+trees::Explain Options::explain() {
+  take("explain", explain_);
+  return [this](const std::string& line) { call_back(explain_, printable(line)); };
+}
+
 trees::InputOptions Options::input() {
   trees::InputOptions options;
   take("box", options.box);
@@ -51,8 +56,7 @@ trees::InputOptions Options::input() {
   take("length_unit", options.length_unit);
   take("implied_unit", options.is_unit_implied);
   take("refuses_two_readings", options.refuses_two_readings);
-  take("explain", explain_);
-  options.explain = [this](const std::string& line) { call_back(explain_, printable(line)); };
+  options.explain = explain();
   return options;
 }
 

@@ -31,7 +31,8 @@ class Options {
   trees::PointInput points() { return table("input", ""); }
   trees::PointInput references() { return table("reference", "reference_"); }
   void take_dynamics(trees::ColumnChoice& columns);
-  /// The result refers to this object, and must not outlive it.
+  /// These two results refer to this object, and must not outlive it.
+  trees::Explain explain();
   trees::InputOptions input();
   trees::Destination output();
   /// Throws TypeError if a keyword is left.

@@ -152,6 +152,7 @@ PYBIND11_MODULE(_science, module) {
   py::register_local_exception_translator(translate_error);
   bind_files(module);
   bind_in_process(module);
+  bind_meshes(module);
   bind_neighbours(module);
   module.def("knn", knn)
       .def("tree", tree)

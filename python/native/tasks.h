@@ -17,6 +17,7 @@ trees::FofTask fof_task(Options& options);
 py::dict figures_of(const trees::PairTotals& totals);
 
 void bind_in_process(py::module_& module);
+void bind_meshes(py::module_& module);
 void bind_neighbours(py::module_& module);
 
 }  // namespace epocharray::python

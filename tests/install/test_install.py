@@ -411,7 +411,7 @@ def test_python_loads_the_file_formats_only_when_it_uses_a_file(folder, shell):
 
 
 @pytest.mark.parametrize("page", ["python", "files", "searches", "tutorial", "operations",
-                                  "reference", "derived", "reading"])
+                                  "reference", "derived", "reading", "meshes"])
 def test_the_examples_of_a_page(folder, shell, page):
     """A block whose first line is a comment with a file's name becomes that file. A block of `sh`
     is run, and a block of `text` holds lines that it printed. One of `cpp` quotes an example."""

@@ -18,14 +18,7 @@ LoadedPoints load_all(Job& job, const std::string& name, const PointDecoder& dec
   return load_points(job, name, decoder.table().rows, std::bind_front(&PointDecoder::read, own),
                      origin, decoder.space());
 } catch (const UnusableRow& error) {
-  const Results results = job.phase("look at a bad row", [&](Phase& phase) {
-    phase.for_each(1, [&](std::uint64_t) {
-      const std::string fault = decoder.fault_of(error.row());
-      phase.gather_bytes("fault", 0, std::as_bytes(std::span(fault)));
-    });
-    decoder.table().check_unchanged();
-  });
-  refuse_row(decoder, error.row(), results.gathered_bytes("fault"));
+  refuse_row(job, decoder, error.row());
 }
 
 LoadedPoints load_good(Job& job, const std::string& name, const PointDecoder& decoder,
@@ -48,6 +41,17 @@ void refuse_row(const PointDecoder& decoder, std::uint64_t row, const std::strin
   throw UnusableRow(fmt::format("{}: row {} {}. To leave out such rows, give --skip-bad",
                                 decoder.table().origin, row, fault),
                     row);
+}
+
+void refuse_row(Job& job, const PointDecoder& decoder, std::uint64_t row) {
+  const Results results = job.phase("look at a bad row", [&](Phase& phase) {
+    phase.for_each(1, [&](std::uint64_t) {
+      const std::string fault = decoder.fault_of(row);
+      phase.gather_bytes("fault", 0, std::as_bytes(std::span(fault)));
+    });
+    decoder.table().check_unchanged();
+  });
+  refuse_row(decoder, row, results.gathered_bytes("fault"));
 }
 
 GoodRows::GoodRows(Job& job, const std::string& name, const PointDecoder& decoder)

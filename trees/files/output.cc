@@ -139,9 +139,17 @@ void require_room(Job& job, const Destination& output, double bytes, bool was_re
   });
 }
 
+void check_room(Job& job, const Destination& output, double bytes, const std::string& option) {
+  const bool is_replayed = job.next_saved_phase().has_value();
+  if (has_room(job, output, bytes)) return;
+  require_room(job, output, bytes, is_replayed,
+               fmt::format("{}: it takes {:.3g} GB, for which its disk has no room. Is {} right?",
+                           output.name, bytes / 1e9, option));
+}
+
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
                          Columns columns, TableHeader header,
-                         const std::optional<Companion>& companion)
+                         const std::optional<Companion>& companion, const Create& create)
     : job_(job),
       name_(destination.name),
       need_(destination.need),
@@ -157,13 +165,14 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
     beside.is_companion_ = true;
     companion_ = std::make_shared<OutputTable>(std::move(beside));
   }
-  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr);
+  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr, create);
 }
 
-void OutputTable::create_file(const Companion* within) {
+void OutputTable::create_file(const Companion* within, const Create& own_create) {
   const auto create = [&](const std::string& path) {
     EmptyFile file;
-    file.add_table(format_->create(path, rows_, columns_, header_), rows_);
+    file.add_table(own_create ? own_create(path) : format_->create(path, rows_, columns_, header_),
+                   rows_);
     if (within != nullptr) {
       file.add_table(format_->add_table(path, within->name, within->rows, within->columns, header_),
                      within->rows);

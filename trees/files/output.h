@@ -60,16 +60,23 @@ bool has_room(Job& job, const Destination& output, double bytes);
 void require_room(Job& job, const Destination& output, double bytes, bool was_replayed,
                   const std::string& refusal);
 
+/// Collective. Throws UsageError if `output` has no room for that many bytes, and asks whether
+/// that `option` is right.
+void check_room(Job& job, const Destination& output, double bytes, const std::string& option);
+
 /// A table that is being written. A file gets its name only when it is whole and durable.
 class OutputTable {
  public:
   using Sink = RowShuffle::Sink;
   /// Gives `sink` some of the rows. All items together give each row once.
   using Produce = std::function<void(Phase& phase, std::uint64_t item, const Sink& sink)>;
+  /// Makes a file in place of its format's own `create`, and returns the columns' places.
+  using Create = std::function<std::vector<dataflow::Placement>(const std::string& path)>;
 
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
-              TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt);
+              TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt,
+              const Create& create = nullptr);
 
   /// As for a PartialFile.
   bool is_given_up() const { return partial_ ? partial_->is_given_up() : is_array_given_up_; }
@@ -90,7 +97,7 @@ class OutputTable {
   void abandon() const;
 
  private:
-  void create_file(const Companion* within);
+  void create_file(const Companion* within, const Create& own_create);
   void publish() const;
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;

@@ -213,6 +213,7 @@ void PointDecoder::take_kind() {
 
 void PointDecoder::take_dynamics(ColumnChoice chosen) {
   const bool is_velocity_named = !chosen.velocity.empty(), is_mass_named = !chosen.mass.empty();
+  if (dynamics_ == Dynamics::masses) chosen.velocity = {as_constant(*table_, "0")};
   doubts_ = choose_dynamics(*table_, chosen, /*may_doubt=*/dynamics_ != Dynamics::read);
   if (dynamics_ == Dynamics::read) take_kind();
   // A column may have a usual name and hold something else, such as one radial `velocity`.
@@ -228,7 +229,9 @@ void PointDecoder::take_dynamics(ColumnChoice chosen) {
     }
     return false;
   };
-  if (fails(&PointDecoder::take_velocity, velocity_, is_velocity_named)) doubts_.velocity = true;
+  if (dynamics_ != Dynamics::masses &&
+      fails(&PointDecoder::take_velocity, velocity_, is_velocity_named))
+    doubts_.velocity = true;
   if (fails(&PointDecoder::take_mass, mass_, is_mass_named)) doubts_.mass = true;
 }
 

@@ -13,8 +13,8 @@ class PointDecoder {
   /// Whether to read velocities and masses too. If they are ignored, they are 0 and 1. `read`
   /// throws if it is unclear which columns hold them. `if_clear` then ignores the unclear ones
   /// instead, and records that in `doubts`. With `or_nan`, unclear and bad ones are NaN: they spoil
-  /// only the results of a program that uses them.
-  enum class Dynamics { ignored, read, if_clear, or_nan };
+  /// only the results of a program that uses them. `masses` is `if_clear` without the velocities.
+  enum class Dynamics { ignored, read, if_clear, or_nan, masses };
   /// The units of the decoded numbers. Each is empty if the table doesn't say.
   struct Units {
     std::string length, velocity, mass;
@@ -34,6 +34,11 @@ class PointDecoder {
   void scale_velocities(double factor);
   /// From now on, the points get the remainders of their velocities (remainders.h), and no weights.
   void keep_remainders() { keeps_remainders_ = true; }
+  /// From now on, each point's weight is its mass in the table, as a float64.
+  void weigh_by_mass() {
+    weight_ = mass_;
+    common_weight_ = common_mass_;
+  }
   /// Collective. Chooses `mass_scale` from a sample of the rows.
   void fit_masses(Job& job);
   /// The same without a job.
@@ -159,6 +164,8 @@ LoadedPoints load_points(Job& job, const std::string& name, const PointDecoder& 
 /// Throws that error. The `fault` comes from `fault_of`.
 [[noreturn]] void refuse_row(const PointDecoder& decoder, std::uint64_t row,
                              const std::string& fault);
+/// Collective. The same, after a phase that finds the fault.
+[[noreturn]] void refuse_row(Job& job, const PointDecoder& decoder, std::uint64_t row);
 
 /// The angle between two points of the unit sphere that are `chord` apart.
 double degrees_of_chord(double chord);

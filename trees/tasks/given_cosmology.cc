@@ -69,6 +69,11 @@ std::string take_matter(const GivenCosmology& given, Cosmology& known) {
                      *given.hubble_parameter);
 }
 
+/// What the densities lack of 1, without the radiation.
+double missing_density(const Cosmology& cosmology) {
+  return 1 - cosmology.omega_matter - cosmology.omega_lambda - cosmology.omega_neutrinos;
+}
+
 }  // namespace
 
 GivenCosmology parse_cosmology(const std::vector<std::string>& words) {
@@ -108,6 +113,12 @@ std::optional<std::string> complete_cosmology(const GivenCosmology& given,
   return std::nullopt;
 }
 
+bool is_flat(const Cosmology& cosmology) {
+  const double rest = missing_density(cosmology);
+  return std::abs(rest) <= kMostCurvature ||
+         std::abs(rest - cosmology.omega_radiation.value_or(0)) <= kMostCurvature;
+}
+
 void check_expansion_is_known(const Cosmology& cosmology, const std::string& origin,
                               bool may_lack_neutrinos) {
   const dataflow::Contents contents = cosmology.contents();
@@ -123,11 +134,8 @@ void check_expansion_is_known(const Cosmology& cosmology, const std::string& ori
                     "would lack. To count them as dark energy all the same, give --partial-matter",
                     origin, cosmology.omega_neutrinos));
   }
-  const double rest =
-      1 - contents.omega_matter - cosmology.omega_lambda - cosmology.omega_neutrinos;
-  const bool is_flat = std::abs(rest) <= kMostCurvature ||
-                       std::abs(rest - contents.omega_radiation) <= kMostCurvature;
-  if (!is_flat || !(contents.omega_matter > 0 && contents.omega_radiation >= 0) ||
+  const double rest = missing_density(cosmology);
+  if (!is_flat(cosmology) || !(contents.omega_matter > 0 && contents.omega_radiation >= 0) ||
       !(contents.omega_matter + contents.omega_radiation <= 1 + kMostCurvature) ||
       !std::isfinite(contents.w0 + contents.wa)) {
     throw UsageError(fmt::format(

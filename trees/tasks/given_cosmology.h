@@ -30,6 +30,8 @@ GivenCosmology parse_cosmology(const std::vector<std::string>& words);
 std::optional<std::string> complete_cosmology(const GivenCosmology& given,
                                               std::optional<dataflow::Cosmology>& known);
 
+/// Whether the densities add up to 1, but for a header's rounding.
+bool is_flat(const dataflow::Cosmology& cosmology);
 /// Throws UsageError unless the cosmology is flat, and leaves no doubt about its expansion.
 void check_expansion_is_known(const dataflow::Cosmology& cosmology, const std::string& origin,
                               bool may_lack_neutrinos);

@@ -418,7 +418,7 @@ void refuse_columns_of_no_reference(const ColumnChoice& columns) {
   }
 }
 
-/// The references use their column of the name that the points' `weight` has, or else 1.
+/// The references use their column of the name that the points' `weight` has. Empty if none.
 std::string default_weight(const TableReader& references, const TableReader& points,
                            const std::string& weight) {
   const auto has = [&](const std::string& name) {
@@ -429,7 +429,20 @@ std::string default_weight(const TableReader& references, const TableReader& poi
                      ": it has a column 'weight', but the points' weights have no name. Give "
                      "--reference-weight that name, or give --reference-weight 1");
   }
-  return has(weight) && find_column(points.columns, weight) ? weight : as_constant(references, "1");
+  return has(weight) && find_column(points.columns, weight) ? weight : "";
+}
+
+/// Reads either the weights or the masses, and gives both as weights.
+PointDecoder weighing_decoder(const std::shared_ptr<const TableReader>& table, ColumnChoice columns,
+                              PointDecoder::Dynamics dynamics) {
+  if (columns.weight.empty()) {
+    PointDecoder decoder(table, columns, dynamics);
+    decoder.weigh_by_mass();
+    return decoder;
+  }
+  columns.mass = as_constant(*table, "1");
+  const bool needs_none = dynamics == PointDecoder::Dynamics::masses;
+  return PointDecoder(table, columns, needs_none ? PointDecoder::Dynamics::ignored : dynamics);
 }
 
 OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& references,
@@ -454,11 +467,13 @@ OpenedInputs open_with(Job* job, const PointInput& points, const PointInput& ref
     if (!references.name.empty() && SinglePoint::fits(*table))
       table = std::make_shared<SinglePoint>(table);
     if (columns.weight.empty() && !(weight + references.columns.weight).empty()) {
-      columns.weight = inputs.sets.empty()
-                           ? as_constant(*table, "1")
-                           : default_weight(*table, inputs.points().table(), weight);
+      if (!inputs.sets.empty())
+        columns.weight = default_weight(*table, inputs.points().table(), weight);
+      if (columns.weight.empty() && !options.weighs_by_mass)
+        columns.weight = as_constant(*table, "1");
     }
-    inputs.sets.emplace_back(table, columns, dynamics);
+    inputs.sets.push_back(options.weighs_by_mass ? weighing_decoder(table, columns, dynamics)
+                                                 : PointDecoder(table, columns, dynamics));
   }
   if (options.length_unit.empty()) choose_unit_of_plain_lengths(job, inputs);
   if (inputs.sets.size() > 1 && options.refuses_two_readings) check_has_one_reading(inputs);

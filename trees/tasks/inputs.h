@@ -51,6 +51,8 @@ struct InputOptions {
   /// It is for callers that show no explanation, as Python's Tree does not
   /// (journal/bugs/tree-reads-its-queries-by-other-columns-and-units.md).
   bool refuses_two_readings = false;
+  /// For a command that weighs an input without a weight by its masses, and not by 1.
+  bool weighs_by_mass = false;
 };
 
 /// For a command whose only length is the box.

@@ -11,7 +11,7 @@ Release 0.3.0 took a run for a success unless rank 0 was lost there, or some hos
 
 ## The rule
 
-A run has succeeded only when every member of its last barrier has exited with 0, with the rank and size that it was last told outside phases.
+A run has succeeded only when every member of its last barrier has exited with 0, with the rank and size that it was ever told outside phases.
 Launchers note only that. A run without a note is unfinished.
 
 | What happens | What the job does |
@@ -19,7 +19,7 @@ Launchers note only that. A run without a note is unfinished.
 | A worker dies before the barrier, and is restarted | Nothing new: it replays the program, and the ranks are the same. |
 | A member is killed after the barrier | All workers replay the program, at most `--max-restarts` times. |
 | A member was told another rank or size than it has at the barrier | It exits there, and all workers replay the program. |
-| The end has begun with more ranks than are left | The job fails, and says that the first try's files may remain. |
+| A worker that was a member since the last commit is none at the barrier, or the job has grown and the end has asked for the size | The job fails, and says that the first try's files may remain. |
 
 ## Options
 
@@ -43,15 +43,26 @@ a part that no replay replaces. A rank alone selects no part of the data.
 
 ## The model
 
-[ending.pml](../tests/model/ending.pml) has three hosts and three faults: kills, failures, lost hosts, and launchers that give up. It holds in 5.9 million states, and finds each of seven planted bugs.
+[ending.pml](../tests/model/ending.pml) has three hosts and three faults: kills, failures, lost hosts, and launchers that give up. It holds in 3.9 million states, and finds each of ten planted bugs.
 
 Its first version broke the rule as first written. A host is left out, another worker writes under a third one's rank and is killed, and the host comes back. Every rank is then as it was told, but one file is wrong.
 So a worker that has been told its rank also asks for a replay after two view changes, whatever its rank is now.
 
+## What outlives the workers
+
+At first only the workers knew with how many ranks the end had begun, and only their last answers. Both gave wrong answers:
+[a kept rank](bugs/kept-rank-that-is-asked-again-gets-no-replay.md), and [a first try's file](bugs/file-of-a-first-try-at-the-end-remains.md).
+Now every answer counts, the ledger lists the workers that have been members since the last commit and are gone, and each commit has its number of ranks.
+
+A greatest size in the ledger was the first idea. The model refutes it (`COUNTS_RANKS_AND_NOT_WORKERS`): a paused worker is left out, another joins, the size is the same, and the paused one writes after the verdict.
+The launchers could have kept the number too, but a named run that is started again on fewer hosts has new launchers.
+
 ## What is left
 
-- Only the workers know with how many ranks the end has begun, until a barrier has passed. If a machine is lost there and the workers that knew die too, the new set of files is whole, but one of the first try may remain.
-- A worker that is paused between asking for its rank and writing can write late. No fence reaches a program's own files.
-- A job that grows in its end replays it with more ranks. Files whose names hold the size are then there twice.
+- A worker that is left out can still write late. No fence reaches a program's own files, but the job then fails.
+- A machine that returns during the last phase joins at its commit. A program that then asks for the size fails, although files that are named by rank alone would all be replaced.
+  If the commit's answer told the workers that a view change follows, they could wait for it, and would be told the new size.
+- A rank that is kept without a size only causes a replay, or every program with `if job.rank == 0` would fail at its first loss. A file that is named by such a rank, and written before `leave`, can have a rank that is gone.
+- Files that are written before the last phase are not of the end. After a loss they are written again, but those of a rank that is gone stay.
 - A machine that is lost in the end now fails a job which only prints on rank 0. The library can't tell that from a file for each rank.
 - `Fate` stays, although no failure is noted any more. Runs that 0.3.0 has finished must count as before, and a start that never joined must still keep `--resume` from taking the run before.

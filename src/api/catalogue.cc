@@ -295,6 +295,7 @@ void detail::Client::save_edits_at_end() {
       const wire::Changes all = runtime_.in_attempt<wire::Changes>(
           monitoring::Use::sync, [&](Attempt& attempt) { return attempt.barrier(mine); });
       if (all.poll().has_work()) return;
+      fail_if_end_had_other_ranks();   // The commit would make the ledger forget them.
       commit_own_epoch(Reads::go_on);  // A program may leave with read checkouts held.
     } catch (const Error& error) {
       if (!Cause{error.kind()}.worth_retrying()) throw;

@@ -32,7 +32,7 @@ Generation report_end_of(Runtime& runtime) {
 }
 
 ToldRanks::Place place_in(const Worker::RankInfo& job) {
-  return {raw(job.stamp.generation), job.rank, job.size};
+  return {raw(job.stamp.generation), job.rank, job.size, job.end};
 }
 
 /// The attempt ends in the same turn of the loop in which the worker accepts writes again.
@@ -102,6 +102,7 @@ void Client::agree_on_unsaved_phases() {
       unsaved_->agree(rank_info_.stamp.generation, rank_info_.rank);
       const std::lock_guard lock(rank_info_mutex_);
       rank_info_.stamp.epoch = Epoch{raw(stored_epoch_) + unsaved_->count()};
+      told_ranks_.begin_end_in(unsaved_->last_generation(), /*size=*/0);
       return;
     } catch (const Error& error) {
       if (!Cause{error.kind()}.worth_retrying()) throw;
@@ -251,6 +252,7 @@ wire::Outcome Client::save_phase(std::string_view name, Reads reads) {
 /// on this worker may have been committed all the same.
 wire::Outcome Client::run_phase(std::string_view name, const Body& body, Uses uses) {
   runtime_.attempts().lead();
+  with_told_ranks(&ToldRanks::begin_phase);
   for (;;) {
     replay_.count_failure_of([&] {
       set_rank_info(recover_or_retire(runtime_));
@@ -493,7 +495,7 @@ void Client::retry_between_phases(const std::function<void()>& action) {
 
 Results Client::sync() try {
   Results results = commit_own_epoch(Reads::stop);
-  with_told_ranks(&ToldRanks::begin_own_attempt);
+  with_told_ranks(&ToldRanks::note_own_sync);
   return results;
 } catch (const UsageError&) {
   runtime_.attempts().note_refused_sync();
@@ -549,7 +551,7 @@ void Client::recover() {
     if (job_succeeded(runtime_)) report_end_of(runtime_);
     throw;
   }
-  with_told_ranks(&ToldRanks::begin_own_attempt);
+  with_told_ranks(&ToldRanks::note_own_recovery);
   // The program may make this call outside its handlers. Its first sync throws instead.
   if (!ends_setup) throw_missed_failure();
 }
@@ -601,12 +603,14 @@ void Client::check_all_is_saved() {
 }
 
 /// Our own commands write no file for each rank, so they may end with any number of those.
-void Client::fail_if_ranks_are_lost() {
+void Client::fail_if_end_had_other_ranks() {
   const int first_size = with_told_ranks(&ToldRanks::size_of_first_try);
-  if (rank_info_.size >= first_size || runtime_.settings().command.is_own) return;
-  const Cause cause{ErrorKind::job_failed,
-                    fmt::format("the program has begun its end with {} ranks, and {} are left. {}",
-                                first_size, rank_info_.size, kEndIsUnfinished)};
+  if (rank_info_.size == first_size || runtime_.settings().command.is_own) return;
+  const Cause cause{
+      ErrorKind::job_failed,
+      fmt::format("the program has begun its end with {} ranks, and {} are {}. {}", first_size,
+                  rank_info_.size, rank_info_.size < first_size ? "left" : "here now",
+                  kEndIsUnfinished)};
   report_failure(cause.message);
   runtime_.wait([&](Worker& worker) { return worker.fail_job(cause); });
   throw_error(cause.kind, cause.message);
@@ -629,7 +633,7 @@ void Client::leave() {
       throw;
     }
     agree_on_unsaved_phases();
-    fail_if_ranks_are_lost();
+    fail_if_end_had_other_ranks();
     run_checks_after_replay();
     if (try_to_drop_derived()) continue;
     wire::Outcome farewell;

@@ -220,7 +220,7 @@ class Client {
   bool add_to_setup(const wire::Edit& edit);
   void make_setup();
   void save_edits_at_end();
-  void fail_if_ranks_are_lost();
+  void fail_if_end_had_other_ranks();
   /// Calls a method of `told_ranks_`.
   auto with_told_ranks(const auto& method) {
     const std::lock_guard lock(rank_info_mutex_);

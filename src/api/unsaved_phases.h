@@ -21,6 +21,8 @@ class UnsavedPhases {
   const Metadata& metadata() const { return metadata_; }
   /// How many phases have ended.
   uint64_t count() const { return generations_.size(); }
+  /// In which the last phase ended, or 0.
+  uint64_t last_generation() const { return generations_.empty() ? 0 : generations_.back(); }
 
   /// Collective, once in each generation, before anything else. Gives every worker the latest
   /// phases that any has. Starts the program again if it has acted on a phase that is not among

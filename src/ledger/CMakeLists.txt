@@ -1,5 +1,6 @@
 ea_library(ledger_record
-  SOURCES record/exclusion.cc record/incarnation.cc record/inputs.cc record/ledger_client.cc
+  SOURCES record/end_ranks.cc record/exclusion.cc record/incarnation.cc
+          record/inputs.cc record/ledger_client.cc
           record/invariants.cc record/ledger_pool.cc record/listed_hosts.cc
           record/ledger_record.cc record/quorum.cc record/retry_limit.cc record/runs.cc
           record/drains.cc record/full_disks.cc

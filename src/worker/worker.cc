@@ -505,7 +505,8 @@ Task<Worker::RankInfo> Worker::recover() {
                      settings.only_reads ? ~generation_state_->run() : generation_state_->run(),
                      roster.member(generation_state_->self()).machine, roster.machine_starts(),
                      has_less_cache_than_job(ledger_.record(), settings),
-                     ledger_.record().has_job_committed()};
+                     ledger_.record().has_job_committed(),
+                     end_ranks_of(ledger_.record(), settings)};
 }
 
 void Worker::throw_missed_failure() {

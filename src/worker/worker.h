@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/membership/admission.h"
+#include "ledger/record/end_ranks.h"
 #include "rpc/cause.h"
 #include "worker/generation_state.h"
 #include "worker/router.h"
@@ -152,6 +153,7 @@ class Worker {
     std::vector<int> machine_starts;  ///< As in Roster.
     bool has_less_cache = false;      ///< Than any of the workers that began the job.
     bool was_under_way = false;       ///< As in Job.
+    EndRanks end;
   };
 
   struct Ending {

@@ -5,11 +5,11 @@
  *
  * A launcher that exits with 0, or has a mark of success on its disk, vouches that there is a whole
  * set of both files, for one number of ranks. It also vouches that a first try has left no file of a
- * rank beyond those, unless workers have died before the barrier, and so forgotten that try.
+ * rank beyond those, and that no worker which was left out may yet write one.
  *
  * Each -D that is tested with #ifdef plants one bug, which the search must find.
  *
- * In src/: Client::leave and ToldRanks, Supervisor::must_replay_end, OtherHosts::agree_on_end, judge_end and replay_end. */
+ * In src/: Client::leave, ToldRanks, note_absent_members, Supervisor::must_replay_end, OtherHosts::agree_on_end, judge_end and replay_end. */
 
 #define HOSTS 3
 #ifndef FAULTS
@@ -22,9 +22,7 @@ mtype = { starting, told, at_barrier, leaving, has_left, finished, outdated, ret
 typedef Host {
   mtype worker = starting;
   byte rank, size; /* As its program was told. */
-  byte first_size; /* The most ranks with which the end has begun, as far as this worker knows. */
   byte views;      /* The view changes since it was told, up to two. */
-  byte replayed;   /* The size of the barrier whose end its launcher replays. */
   byte try;        /* The last that its launcher has started. */
   mtype exit;      /* The launcher's. */
   bool is_marked, is_lost
@@ -32,13 +30,14 @@ typedef Host {
 Host host[HOSTS];
 
 bool is_member[HOSTS]; /* The ledger: the members are those of the last barrier once it has ended. */
+bool was_member[HOSTS]; /* Since the last commit. */
 bool has_ended;
 byte try;
 mtype tally[HOSTS * TRIES], verdict[TRIES];
 byte ranks[TRIES], gatherer[TRIES];
 
 byte early_file[HOSTS], late_file[HOSTS]; /* By rank: the size for which it was written. */
-byte faults, early_deaths;
+byte faults, most_ranks;
 
 #define me host[_pid]
 #define BELOW(n) (((n) > 0 && is_member[0]) + ((n) > 1 && is_member[1]) + ((n) > 2 && is_member[2]))
@@ -53,16 +52,26 @@ byte faults, early_deaths;
 #define COUNT(what) ((TALLY(0) == what) + (TALLY(1) == what) + (TALLY(2) == what))
 #define HAS_TOLD(h) (!is_member[h] || TALLY(h) != 0)
 #define IS_WHOLE(n, r) (r < n -> early_file[r] == n && late_file[r] == n : \
-                                 early_deaths > 0 || early_file[r] + late_file[r] == 0)
+                                 early_file[r] + late_file[r] == 0)
 #define HAS_SET(n) (IS_WHOLE(n, 0) && IS_WHOLE(n, 1) && IS_WHOLE(n, 2))
 
-inline vouch() { assert(HAS_SET(1) || HAS_SET(2) || HAS_SET(3)) }
+#define IS_ABSENT(h) (was_member[h] && !is_member[h])
+#define MAY_WRITE_LATE(h) (host[h].worker == told && !is_member[h])
 
-/* A worker that has been told fewer ranks would leave the first try's other files beside its own. */
+inline vouch() {
+  assert(HAS_SET(1) || HAS_SET(2) || HAS_SET(3));
+  assert(!MAY_WRITE_LATE(0) && !MAY_WRITE_LATE(1) && !MAY_WRITE_LATE(2))
+}
+
+/* An end without one of the first try's workers would leave that one's files beside its own. */
 inline come_to_barrier() {
   if
+#ifdef COUNTS_RANKS_AND_NOT_WORKERS
+  :: SIZE < most_ranks -> me.worker = failed
+#else
 #ifndef ENDS_WITH_FEWER_RANKS
-  :: SIZE < me.first_size -> me.worker = failed
+  :: IS_ABSENT(0) || IS_ABSENT(1) || IS_ABSENT(2) -> me.worker = failed
+#endif
 #endif
   :: else -> me.worker = at_barrier
   fi
@@ -74,9 +83,12 @@ end:
   /* The worker. */
   :: d_step { IS_UP && me.worker == starting && RUNS && is_member[_pid] ->
               me.rank = RANK; me.size = SIZE; me.views = 0;
-              me.first_size = (SIZE > me.first_size -> SIZE : me.first_size);
               early_file[me.rank] = me.size;
               me.worker = told }
+#ifdef COUNTS_ONLY_THE_LAST_ANSWER
+  :: d_step { IS_UP && me.worker == told && RUNS && is_member[_pid] ->
+              me.rank = RANK; me.size = SIZE; me.views = 0 }
+#endif
   :: d_step { IS_UP && me.worker == told && RUNS && is_member[_pid] -> come_to_barrier() }
   :: d_step { IS_UP && me.worker == leaving ->
               if
@@ -99,8 +111,9 @@ end:
             }
   :: d_step { IS_UP && IS_ALIVE && faults < FAULTS ->
               faults++;
-              early_deaths = early_deaths + !has_ended;
-              me.first_size = me.replayed;
+#ifdef ONLY_WORKERS_KNOW_THE_FIRST_TRY
+              was_member[0] = is_member[0]; was_member[1] = is_member[1]; was_member[2] = is_member[2];
+#endif
               me.worker = (has_ended -> killed : starting) }
   :: d_step { IS_UP && me.worker == has_left && faults < FAULTS -> faults++; me.worker = failed }
 
@@ -124,10 +137,9 @@ end:
   :: d_step { IS_UP && TALLY(_pid) != 0 && verdict[me.try] == succeeded ->
               me.is_marked = true; me.exit = succeeded }
   :: d_step { IS_UP && TALLY(_pid) != 0 && verdict[me.try] == replay ->
-#ifndef FORGETS_THE_FIRST_TRY
-              me.replayed = ranks[me.try];
+#ifdef FORGETS_THE_FIRST_TRY
+              was_member[0] = false; was_member[1] = false; was_member[2] = false;
 #endif
-              me.first_size = me.replayed;
               me.try++; me.worker = starting;
               if
               :: has_ended && try + 1 == me.try -> try++; has_ended = false
@@ -148,8 +160,9 @@ inline change_view(changed) {
   for (h : 0 .. HOSTS - 1) {
     host[h].views = (host[h].views < 2 -> host[h].views + 1 : 2);
     host[h].worker = (host[h].worker == at_barrier -> told : host[h].worker);
-    host[h].first_size = (is_member[h] && SIZE > host[h].first_size -> SIZE : host[h].first_size)
+    was_member[h] = was_member[h] || is_member[h]
   }
+  most_ranks = (SIZE > most_ranks -> SIZE : most_ranks);
   h = 0
 }
 

@@ -1,4 +1,6 @@
 """A run has succeeded only when every member of its last barrier has reached the program's end."""
+import os
+import signal
 import sys
 
 import pytest
@@ -97,17 +99,25 @@ def test_a_rank_that_was_kept_over_a_loss_is_asked_for_again(run, folder):
     assert has_all_parts(folder, 3, ["after"])
 
 
-def test_a_rank_and_a_size_that_were_kept_over_a_loss_fail_the_job(run):
-    source = LOSES_A_WORKER.format(asks="rank, size = job.rank, job.size", asks_again="")
+@pytest.mark.parametrize("asks_again", ["", "print(job.rank, job.size)"])
+def test_a_rank_and_a_size_that_were_kept_over_a_loss_fail_the_job(run, asks_again):
+    source = LOSES_A_WORKER.format(asks="rank, size = job.rank, job.size", asks_again=asks_again)
     job = run(source, "--max-restarts", 0, "--failure-timeout", 2)
     assert job.wait(90) == 1 and "4 ranks, and 3 are left" in job.cause
 
 
-def test_a_rank_that_is_asked_for_after_a_loss_needs_no_replay(run, folder):
-    source = LOSES_A_WORKER.format(asks="job.rank == 0 and print('it begins')",
+def test_a_kept_rank_is_not_hidden_by_a_later_question(run, folder):
+    source = LOSES_A_WORKER.format(asks="rank = job.rank",
+                                   asks_again="size = job.size; print('rank', job.rank)")
+    job = run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
+    assert has_all_parts(folder, 3, ["after"]) and "repeat the program's end" in job.stderr
+
+
+def test_a_rank_that_is_asked_for_only_after_a_loss_needs_no_replay(run, folder):
+    source = LOSES_A_WORKER.format(asks="job.phase('a', lambda _: job.rank or print('it begins'))",
                                    asks_again="rank, size = job.rank, job.size")
     job = run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
-    assert has_all_parts(folder, 3, ["after"]) and job.stdout.count("it begins") == 1
+    assert has_all_parts(folder, 3, ["after"]) and "repeat the program's end" not in job.stderr
 
 
 CALLS = "points = [(i, i * i % 7, i % 5) for i in range(99)]; ea.knn(job, points, k=2); " \
@@ -181,6 +191,53 @@ def test_a_host_that_is_lost_in_the_end_fails_the_others(make_hosts, launch, fol
     for launcher in launch(hosts, "--resume").values():
         assert "x is 1" in launcher.succeeds(120).stdout
     assert has_all_parts(folder, 3)
+
+
+HOLDS_IN_ITS_END = """
+job.phase("work", lambda phase: None)
+open(f"before-{job.rank}", "w").write(str(job.size))
+print("written by", os.getpid(), flush=True)
+while os.path.exists("hold"):
+    time.sleep(0.05)
+"""
+
+
+def writer_of(launcher):
+    launcher.wait_for_output("written by")
+    return int(launcher.stdout.split()[-1])
+
+
+def test_the_first_try_is_remembered_when_all_of_its_workers_have_died(make_hosts, launch, folder):
+    (folder / "hold").touch()
+    hosts = make_hosts(3)
+    launchers = launch(hosts, source=HOLDS_IN_ITS_END)
+    writers = [writer_of(launchers[host]) for host in range(3)][:2]
+    for writer in writers:
+        os.kill(writer, signal.SIGSTOP)
+    hosts.crash(2)
+    (folder / "hold").unlink()
+    for writer in writers:
+        os.kill(writer, signal.SIGKILL)
+    for host in 0, 1:
+        assert launchers[host].wait(120) == 1 and FIRST_TRY in launchers[host].cause
+
+
+@pytest.mark.parametrize("among, workers, words", [
+    ([0, 1], 1, "2 are left"), ([0, 1, 2], 2, "6 are here now")])
+def test_only_resume_lets_a_named_run_end_with_other_ranks(make_hosts, launch, folder, among,
+                                                           workers, words):
+    hosts = make_hosts(3)
+    (folder / "fail-after-0").touch()
+    assert [each.wait(120) for each in launch(hosts, "--run", "r").values()] == [1, 1, 1]
+    (folder / "fail-after-0").unlink()
+    options = "--run", "r", "--workers-per-host", workers, "--start-timeout", 3
+    for launcher in launch(hosts, *options, among=among).values():
+        assert launcher.wait(120) == 1 and FIRST_TRY in launcher.cause and words in launcher.cause
+    for part in [*folder.glob("before-*"), *folder.glob("after-*")]:
+        part.unlink()
+    for launcher in launch(hosts, *options, "--resume", among=among).values():
+        assert "x is 1" in launcher.succeeds(120).stdout
+    assert has_all_parts(folder, len(among) * workers)
 
 
 def test_a_failure_that_only_a_lost_host_has_seen_is_no_success(make_hosts, launch, folder):

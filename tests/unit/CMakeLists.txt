@@ -1,5 +1,5 @@
 # The folders here mirror those of src/, and then dataflow/ and trees/.
-ea_test(api_test SOURCES api/save_gate_test.cc DEPENDS ea_api)
+ea_test(api_test SOURCES api/save_gate_test.cc api/told_ranks_test.cc DEPENDS ea_api)
 ea_test(cache_test SOURCES storage/cache/cache_test.cc storage/cache/replacement_test.cc
         DEPENDS ea_cache)
 ea_test(checkpoint_format_test SOURCES checkpoint/format/format_test.cc

@@ -712,6 +712,7 @@ wire::Run run_after_commit(const Record& record) {
   run.set_needs_success_mark(!run.command().is_own() && !run.command().words().empty());
   run.set_started_over(start_of(record.purpose()) == Start::over);
   run.set_repeats(repeated_run(record));
+  run.set_ranks(record.members_size());
   const wire::Run& last = record.saved_run();
   const bool spoils = record.purpose().spoils_saved_run();
   if (spoils && last.id() != run.id() && is_unfinished_program(last)) {

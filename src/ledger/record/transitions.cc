@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "ledger/record/drains.h"
+#include "ledger/record/end_ranks.h"
 #include "ledger/record/exclusion.h"
 #include "ledger/record/full_disks.h"
 #include "ledger/record/incarnation.h"
@@ -192,6 +193,8 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
             [](const wire::Registration& a, const wire::Registration& b) {
               return natural_order(a.identity()) < natural_order(b.identity());
             });
+  const bool is_same_job = std::ranges::any_of(
+      registrations, [&](const auto& each) { return is_of_job(record, each.launch()); });
   choose_job(record, registrations, settings, random);
   std::vector<wire::Member> members = assign_identities(record, registrations);
   note_old_leases(record, registrations);
@@ -206,6 +209,7 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   if (!settings.leaves_two_copies) call_off_drains(record, "this job moves no copies");
   apply_drains(record, members);
 
+  is_same_job ? note_absent_members(record, members) : record.clear_absences();
   record.mutable_members()->Assign(members.begin(), members.end());
   begin_authorship(record);
   if (member_identity(record, members.front()).machine() !=
@@ -243,6 +247,7 @@ void commit(wire::LedgerRecord& record, uint64_t map_digest, bool is_guest) {
   save_run(record, is_guest);
   record.clear_suspicions();
   record.clear_timeout_aborts();
+  record.clear_absences();
   record.clear_failed_attempts();
   record.clear_filled_workers();
   adopt_waiting_launches(record);

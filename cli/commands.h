@@ -36,6 +36,7 @@ Action define_knn(CLI::App& app);
 Action define_match(CLI::App& app);
 Action define_pairs(CLI::App& app);
 Action define_fof(CLI::App& app);
+Action define_haloes(CLI::App& app);
 Action define_nbody(CLI::App& app);
 Action define_mesh(CLI::App& app);
 Action define_power(CLI::App& app);

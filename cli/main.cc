@@ -50,6 +50,7 @@ constexpr Command kCommands[] = {
     {"match", "Lists all pairs of points within a radius", define_match},
     {"pairs", "Counts pairs of points by their distance", define_pairs},
     {"fof", "Finds friends-of-friends groups", define_fof},
+    {"haloes", "Finds haloes, with their centres, masses and radii", define_haloes},
     {"nbody", "Moves points under their own gravity", define_nbody},
     {"mesh", "Deposits the points' mass on a mesh or a map", define_mesh},
     {"power", "Measures the points' power spectrum", define_power},

@@ -80,7 +80,8 @@ class NodeValues {
   }
 
   /// In a later phase, on any thread. It waits if the value is not in the cache.
-  T of(const Source& source) const { return array_.get(source.index); }
+  T of(const Source& source) const { return of(source.index); }
+  T of(std::uint64_t node) const { return array_.get(node); }
 
   /// Collective.
   void drop() const { array_.drop(); }

@@ -1,11 +1,12 @@
-// fof, pairs and match: groups, pair counts and all pairs within a radius. Also tree, which builds
-// and saves the tree that they search.
+// fof, haloes, pairs and match: groups, pair counts and all pairs within a radius. Also tree, which
+// builds and saves the tree that they search.
 #include "trees/tasks/searches.h"
 
 #include <fmt/format.h>
 
 #include "numbers.h"
 #include "task_program.h"
+#include "trees/tasks/haloes.h"
 
 namespace epocharray::cli {
 namespace {
@@ -23,6 +24,14 @@ an .h5 file, and otherwise a second file, such as out.groups.csv.
 
 Examples: epocharray fof snap_099.0.hdf5:PartType1 --link 0.04 --min-members 20 -o haloes.h5
           epocharray fof points.npy --box 1 --link 0.002 -o groups.h5)";
+
+constexpr const char* kHaloesHelp =
+    R"(The output is that of `fof`, but a halo's `centre` is its member of least potential. The
+catalogue also has `vmax`, and a mass and a radius for each overdensity, such as `M200c` and
+`R200c`. Those are of the largest sphere around the centre that is so dense, among all points.
+
+Examples: epocharray haloes snap_099.0.hdf5 --link 0.04 -o haloes.h5
+          epocharray haloes points.npy --box 1 --link 0.002 --overdensity 200m --members -o h.h5)";
 
 constexpr const char* kPairsHelp =
     R"(A bin has the pairs whose distance is at least its lower edge, and less than its upper one.
@@ -47,14 +56,30 @@ table, so the file is not needed again. `ls` lists saved trees, and `drop` remov
 Example: epocharray tree snap_099.0.hdf5:PartType1 --name dark --dir store
          epocharray fof dark --link 0.04 -o haloes.h5 --dir store)";
 
-Report fof(Job& job, const FofTask& task) {
-  const FofOutcome outcome = run_fof(job, task);
+Report report_of(const FofOutcome& outcome, const Destination& output) {
   return {{{"points", outcome.rows},
            {"groups", outcome.groups},
            {"largest", outcome.largest},
            {"skipped_rows", outcome.skipped_rows}},
           fmt::format("wrote {} groups among {} points to {}; the largest has {} members",
-                      outcome.groups, outcome.rows, task.output.name, outcome.largest)};
+                      outcome.groups, outcome.rows, output.name, outcome.largest)};
+}
+
+Report fof(Job& job, const FofTask& task) { return report_of(run_fof(job, task), task.output); }
+
+Report haloes(Job& job, const HaloesTask& task) {
+  return report_of(run_haloes(job, task), task.output);
+}
+
+void add_group_options(CLI::App& app, auto& task) {
+  add_point_options(app, task.points, task.input);
+  app.add_option(
+         "--link", task.link,
+         "The linking length, as in 40kpc; a bare number is in the points' unit, or degrees")
+      ->required();
+  add_positive_option(app, "--min-members", task.min_members, "Leave out smaller groups");
+  app.add_option("-o,--output", task.output.name, kOutputHelp)->required();
+  add_dynamics_options(app, task.points.columns);
 }
 
 /// JSON has no number for a sum that has overflowed, so that is the text "inf", "-inf" or "nan".
@@ -116,16 +141,28 @@ Action define_tree(CLI::App& app) {
 
 Action define_fof(CLI::App& app) {
   auto task = std::make_shared<FofTask>();
-  add_point_options(app, task->points, task->input);
-  app.add_option(
-         "--link", task->link,
-         "The linking length, as in 40kpc; a bare number is in the points' unit, or degrees")
-      ->required();
-  add_positive_option(app, "--min-members", task->min_members, "Leave out smaller groups");
-  app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
-  add_dynamics_options(app, task->points.columns);
+  add_group_options(app, *task);
   app.footer(kFofHelp);
   return task_program(app, task, fof);
+}
+
+Action define_haloes(CLI::App& app) {
+  auto task = std::make_shared<HaloesTask>();
+  add_group_options(app, *task);
+  add_names_option(app, "--overdensity", task->overdensities,
+                   "As in 200c,500c,200m,vir, or none; by default those four, if the input allows");
+  app.add_flag("--members", task->lists_members,
+               "Also list each halo's rows, from its `offset` on, in `members/row`");
+  app.add_option("--softening", task->softening,
+                 "The potential's Plummer length; by default the header's least, or else 0");
+  app.add_option(
+      "--G", task->gravitational_constant,
+      "The gravitational constant; by default from the input's units, or 1 if it has none");
+  add_cosmology_option(app, task->cosmology);
+  app.add_option("--critical-density", task->critical_density,
+                 "In the points' units, for an input without a cosmology");
+  app.footer(kHaloesHelp);
+  return task_program(app, task, haloes);
 }
 
 Action define_pairs(CLI::App& app) {

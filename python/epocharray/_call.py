@@ -17,7 +17,8 @@ from .phase import Phase
 # The options that may have units: lengths, and others with their powers of length,
 # velocity and mass.
 LENGTHS = ("box", "radius", "edges", "link", "softening")
-DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "snapshot_at": (1, -1, 0), "G": (1, 2, -1)}
+DIMENSIONS = {"dt": (1, -1, 0), "until": (1, -1, 0), "snapshot_at": (1, -1, 0), "G": (1, 2, -1),
+              "critical_density": (-3, 0, 1)}
 # The options that take either a column's name or the values themselves, each with the input that it
 # belongs to.
 VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_weight": "reference"}
@@ -26,8 +27,9 @@ VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_we
 UNNAMED_WEIGHTS = "the given array"
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
-SEARCHES = ("knn", "match", "pairs", "fof")
-COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky")
+SEARCHES = ("knn", "match", "pairs", "fof", "haloes")
+COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky",
+                "overdensity")
 
 
 def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -12,7 +12,8 @@ _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", 
             "reference-weight")
 _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-members", "name",
              "output", "G", "softening", "kernel", "accuracy", "steps", "until", "to-redshift",
-             "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at")
+             "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at", "overdensity",
+             "critical-density")
 _OF_MESHES = ("cells", "scheme", "project", "redshift-space", "side", "redshift", "power", "order")
 # With a job, these are no arguments of a call, but options of `epocharray run`.
 _OF_CLUSTER = ("workers", "machines", "threads", "cache", "disk", "dir", "block-size", "resume",

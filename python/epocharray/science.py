@@ -109,6 +109,43 @@ def fof(points: Any, link: Any, *, min_members: int = 1, velocity: Any = None, m
     return Groups(rows if call.job else np.asarray(rows["group"]), catalogue)
 
 
+class Haloes(NamedTuple):
+    """What `haloes` returns."""
+
+    group: Any
+    """As for `fof`."""
+    catalogue: Any
+    """That of `fof`, but the `centre` is the member of least potential. It also has `centre_row`,
+    `centre_of_mass`, `vmax`, and for each overdensity a mass and a radius: `M200c` and `R200c`."""
+    members: Any
+    """None, unless they were asked for. The rows of all members, halo by halo: those of a halo
+    begin at its `offset`. With a job it is an Array whose records have the field `row`."""
+
+
+@takes_job_first
+def haloes(points: Any, link: Any, *, min_members: int = 20, overdensity: Any = None,
+           members: bool = False, softening: Any = None, velocity: Any = None, mass: Any = None,
+           G: Any = None, **options: Any) -> Optional[Haloes]:
+    """The groups of `fof`, with their centres of least potential, spherical masses and Vmax.
+
+    `overdensity` is as in "200c,500c,200m,vir", or a list of those. Points without a cosmology have
+    only multiples of their box's mean density, and of a `critical_density` if you give one.
+    `velocity`, `mass`, `G` and `cosmology` are as for `nbody`. docs/searches.md has more.
+    """
+    with Call("haloes", points, dict(options, link=link, min_members=min_members, members=members,
+                                     overdensity=overdensity, softening=softening,
+                                     velocity=velocity, mass=mass, G=G)) as call:
+        call.run("haloes")
+        rows, catalogue = call.result(), call.result("groups")
+        listed = call.result("members") if members else None
+    if rows is None:
+        return None
+    if call.job:
+        return Haloes(rows, catalogue, listed)
+    return Haloes(np.asarray(rows["group"]), catalogue,
+                  None if listed is None else np.asarray(listed["row"]))
+
+
 @takes_job_first
 def tree(points: Any, name: str, **options: Any) -> Any:
     """Builds the points' tree once, and saves it in the store. Without a job it needs `dir`.

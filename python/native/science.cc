@@ -1,6 +1,7 @@
 // epocharray._science: the science commands, and through files.cc the file formats.
 // The science calls on a job that Python has joined. Each returns figures, as its command does.
 #include "tasks.h"
+#include "trees/tasks/haloes.h"
 
 namespace epocharray::python {
 namespace {
@@ -36,6 +37,25 @@ py::dict fof(Session& session, const py::dict& keywords) {
   Options options(keywords);
   const FofTask task = fof_task(options);
   return py::dict("groups"_a = session.call([&](Job& job) { return run_fof(job, task); }).groups);
+}
+
+py::dict haloes(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  HaloesTask task{.points = options.points(), .output = options.output(), .input = options.input()};
+  options.take_dynamics(task.points.columns);
+  options.take("link", task.link);
+  options.take("min_members", task.min_members);
+  options.take("overdensity", task.overdensities);
+  options.take("members", task.lists_members);
+  options.take("softening", task.softening);
+  options.take("G", task.gravitational_constant);
+  options.take("critical_density", task.critical_density);
+  std::optional<std::vector<std::string>> cosmology;
+  options.take("cosmology", cosmology);
+  if (cosmology) task.cosmology = parse_cosmology(*cosmology);
+  options.finish();
+  return py::dict("groups"_a =
+                      session.call([&](Job& job) { return run_haloes(job, task); }).groups);
 }
 
 void report_totals(const py::function& report, const gravity::Totals& now, bool is_comoving) {
@@ -159,6 +179,7 @@ PYBIND11_MODULE(_science, module) {
       .def("match", match)
       .def("pairs", pairs)
       .def("fof", fof)
+      .def("haloes", haloes)
       .def("nbody", nbody);
 }
 

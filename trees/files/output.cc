@@ -149,7 +149,7 @@ void check_room(Job& job, const Destination& output, double bytes, const std::st
 
 OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t rows,
                          Columns columns, TableHeader header,
-                         const std::optional<Companion>& companion, const Create& create)
+                         const std::vector<Companion>& companions, const Create& create)
     : job_(job),
       name_(destination.name),
       need_(destination.need),
@@ -158,38 +158,42 @@ OutputTable::OutputTable(Job& job, const Destination& destination, std::uint64_t
       rows_(rows),
       columns_(std::move(columns)),
       header_(std::move(header)) {
-  const bool is_within = companion && format_ != nullptr && format_->add_table != nullptr;
-  if (companion && !is_within) {
-    OutputTable beside(job, companion_of(destination, companion->name), companion->rows,
-                       companion->columns, header_);
-    beside.is_companion_ = true;
-    companion_ = std::make_shared<OutputTable>(std::move(beside));
+  if (format_ != nullptr && format_->add_table != nullptr) {
+    create_file(companions, create);
+    return;
   }
-  if (format_ != nullptr) create_file(is_within ? &*companion : nullptr, create);
+  for (const Companion& companion : companions) {
+    OutputTable beside(job, companion_of(destination, companion.name), companion.rows,
+                       companion.columns, header_);
+    beside.is_companion_ = true;
+    companions_.push_back(std::make_shared<OutputTable>(std::move(beside)));
+  }
+  if (format_ != nullptr) create_file({}, create);
 }
 
-void OutputTable::create_file(const Companion* within, const Create& own_create) {
+void OutputTable::create_file(std::span<const Companion> within, const Create& own_create) {
   const auto create = [&](const std::string& path) {
     EmptyFile file;
     file.add_table(own_create ? own_create(path) : format_->create(path, rows_, columns_, header_),
                    rows_);
-    if (within != nullptr) {
-      file.add_table(format_->add_table(path, within->name, within->rows, within->columns, header_),
-                     within->rows);
-    }
+    for (const auto& [name, rows, columns] : within)
+      file.add_table(format_->add_table(path, name, rows, columns, header_), rows);
     return file;
   };
   partial_.emplace(job_, name_, create, need_, before_naming_);
   if (format_->write == nullptr && !is_given_up() && partial_->places().size() < columns_.size())
     partial_->note_other_columns();
-  if (within == nullptr) return;
-  OutputTable part = *this;
-  part.rows_ = within->rows;
-  part.columns_ = within->columns;
-  part.partial_.emplace(partial_->without_columns(columns_.size()));
-  part.is_companion_ = true;
-  part.has_own_file_ = false;
-  companion_ = std::make_shared<OutputTable>(std::move(part));
+  for (std::size_t columns_before = columns_.size(); const Companion& companion : within) {
+    OutputTable part = *this;
+    part.companions_.clear();
+    part.rows_ = companion.rows;
+    part.columns_ = companion.columns;
+    part.partial_.emplace(partial_->without_columns(columns_before));
+    part.is_companion_ = true;
+    part.has_own_file_ = false;
+    companions_.push_back(std::make_shared<OutputTable>(std::move(part)));
+    columns_before += companion.columns.size();
+  }
 }
 
 PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& produce,
@@ -210,7 +214,7 @@ PassResults OutputTable::fill_file(const Schedule& schedule, const Produce& prod
   return results;
 }
 
-/// Two files that belong together get their names only when nothing but that is left to do.
+/// Files that belong together get their names only when nothing but that is left to do.
 void OutputTable::publish() const {
   if (is_companion_) {
     // Version 0.1 named it at once, and a run that it began may have saved that.
@@ -219,7 +223,9 @@ void OutputTable::publish() const {
     return;
   }
   partial_->finish();
-  if (companion_ && !companion_->is_published_) companion_->partial_->publish();
+  for (const auto& companion : companions_) {
+    if (!companion->is_published_) companion->partial_->publish();
+  }
   partial_->publish();
 }
 

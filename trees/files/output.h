@@ -76,14 +76,19 @@ class OutputTable {
   /// Collective. Make it before the work, so that a path that can't be written is found out early.
   OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
               TableHeader header = {}, const std::optional<Companion>& companion = std::nullopt,
+              const Create& create = nullptr)
+      : OutputTable(job, destination, rows, std::move(columns), std::move(header),
+                    companion ? std::vector{*companion} : std::vector<Companion>(), create) {}
+  OutputTable(Job& job, const Destination& destination, std::uint64_t rows, Columns columns,
+              TableHeader header, const std::vector<Companion>& companions,
               const Create& create = nullptr);
 
   /// As for a PartialFile.
   bool is_given_up() const { return partial_ ? partial_->is_given_up() : is_array_given_up_; }
   FileContents contents() const { return partial_ ? partial_->contents() : FileContents(); }
 
-  /// The companion must be written before this table is. Its file gets its name with this one's.
-  const OutputTable& companion() const { return *companion_; }
+  /// A companion must be written before this table is. Its file gets its name with this one's.
+  const OutputTable& companion(std::size_t index = 0) const { return *companions_.at(index); }
 
   /// Collective. Each of these writes all rows, and then gives the file its name.
   void copy_from(const TableReader& table) const;
@@ -97,7 +102,7 @@ class OutputTable {
   void abandon() const;
 
  private:
-  void create_file(const Companion* within, const Create& own_create);
+  void create_file(std::span<const Companion> within, const Create& own_create);
   void publish() const;
   /// `is_direct` as for FileWriter.
   PassResults fill(const Schedule& schedule, const Produce& produce, bool is_direct) const;
@@ -114,7 +119,7 @@ class OutputTable {
   Columns columns_;
   TableHeader header_;
   std::optional<PartialFile> partial_;  // None for an array.
-  std::shared_ptr<const OutputTable> companion_;
+  std::vector<std::shared_ptr<const OutputTable>> companions_;
   bool is_companion_ = false;  // The main table publishes it.
   bool has_own_file_ = true;
   mutable bool is_published_ = false;

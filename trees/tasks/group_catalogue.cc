@@ -30,7 +30,28 @@ double hubble_constant_of(const PointDecoder& input) try {
 
 }  // namespace
 
-GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link)
+void check_group_outputs(Job& job, const Destination& output, const TableReader& input) {
+  check_keeps_input(output, input);
+  check_keeps_input(companion_of(output, kGroupsTable), input);
+  check_companion_is_free(job, output, kGroupsTable, "members");
+}
+
+void write_group_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
+                         const OutputTable& output) {
+  RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
+  const PassResults sent = groups.visit_points(
+      "number the points", [&](Phase& phase, std::uint64_t first, auto ids, auto numbers) {
+        by_row.add(phase, first, ids, std::as_bytes(numbers));
+      });
+  job.phase("drop the groups", [&](Phase&) { groups.drop(); });
+  by_row.finish(sent);
+  output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
+    std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
+  });
+}
+
+GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link,
+                               const std::optional<Cosmology>& completed)
     : inputs_(&inputs), velocity_unit_(inputs.points().units().velocity) {
   const PointDecoder& input = inputs.points();
   if (std::isfinite(link)) header_.link = link * inputs.length_factor;
@@ -38,7 +59,7 @@ GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link)
     header_.box = inputs.space.lengths();
     if (!input.units().length.empty()) header_.units_of_constant = {input.units().length, "", ""};
   }
-  header_.cosmology = input.table().header.cosmology;
+  header_.cosmology = completed ? completed : input.table().header.cosmology;
   if (!header_.cosmology) return;
   Cosmology& cosmology = *header_.cosmology;
   if (reads_stored_velocities(input)) {
@@ -47,7 +68,7 @@ GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link)
   }
   cosmology.velocity_exponent = 0;
   cosmology.peculiar_unit.clear();
-  cosmology.hubble_constant = hubble_constant_of(input);
+  if (!completed) cosmology.hubble_constant = hubble_constant_of(input);
 }
 
 Columns GroupCatalogue::columns() const {

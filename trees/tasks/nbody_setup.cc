@@ -303,6 +303,7 @@ NbodySetup::NbodySetup(const NbodyTask& task, const OpenedInputs& opened,
     : header(opened.points().converted_header()), explanation(opened.explanation) {
   const PointDecoder& input = opened.points();
   header.link.reset();
+  header.settings.clear();
   if (const auto line = complete_cosmology(task.cosmology, header.cosmology))
     explanation.push_back(*line);
   const bool is_comoving = header.cosmology && opened.space.periodic() && !task.is_static;

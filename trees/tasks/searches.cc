@@ -15,8 +15,6 @@
 namespace epocharray::trees {
 namespace {
 
-constexpr char kCatalogue[] = "groups";
-
 void write_catalogue(fof::Groups& groups, const GroupCatalogue& catalogue,
                      const OutputTable& output) {
   const auto produce = [&](Phase& phase, std::uint64_t item, const OutputTable::Sink& sink) {
@@ -26,21 +24,6 @@ void write_catalogue(fof::Groups& groups, const GroupCatalogue& catalogue,
     });
   };
   groups.finish(output.write(groups.schedule(), produce));
-}
-
-/// Of the tree it needs only the layout.
-void write_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
-                   const OutputTable& output) {
-  RowShuffle by_row(job, "_fof.results", tree, sizeof(std::int64_t));
-  const PassResults sent = groups.visit_points(
-      "number the points", [&](Phase& phase, std::uint64_t first, auto ids, auto numbers) {
-        by_row.add(phase, first, ids, std::as_bytes(numbers));
-      });
-  job.phase("drop the groups", [&](Phase&) { groups.drop(); });
-  by_row.finish(sent);
-  output.write_rows(by_row, [](const std::byte* record, std::byte* row) {
-    std::memcpy(row, record + sizeof(Point::id), sizeof(std::int64_t));
-  });
 }
 
 constexpr std::size_t kRowsPerWrite = 1 << 16;
@@ -168,9 +151,7 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   const OpenedInputs inputs =
       open_inputs(job, task.points, {}, task.input, PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
-  check_keeps_input(task.output, input.table());
-  check_keeps_input(companion_of(task.output, kCatalogue), input.table());
-  check_companion_is_free(job, task.output, kCatalogue, "members");
+  check_group_outputs(job, task.output, input.table());
   const GroupCatalogue catalogue(inputs, task.link);
   begin_task(job,
              fmt::format("fof of '{}' into '{}' (link {}, at least {} members)", task.points.name,
@@ -184,9 +165,9 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   trees.drop();
   const OutputTable output(job, task.output, input.table().rows, {{"group", "<i8"}},
                            catalogue.header(),
-                           Companion{kCatalogue, groups.size(), catalogue.columns()});
+                           Companion{kGroupsTable, groups.size(), catalogue.columns()});
   write_catalogue(groups, catalogue, output.companion());
-  write_numbers(job, groups, trees.points(), output);
+  write_group_numbers(job, groups, trees.points(), output);
   return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
 }
 

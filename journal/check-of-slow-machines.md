@@ -6,7 +6,7 @@ Real processes ran on a crowded host, with new seeds, and what they sent and got
 |---|---|
 | [A call that failed made an input the run's own](bugs/call-that-fails-makes-an-input-the-runs-own.md), so a resume missed its edit | Fixed |
 | A folder of checkpoints that hung stopped a job whose folder is watched: 0 turns in 12 s, against 255 unwatched | Fixed |
-| [A resume misses the edit of an input that the run has opened to write](../tests/known_bugs/input-that-the-run-has-touched-is-not-compared) | Open |
+| [A resume misses the edit of an input that the run has opened to write](bugs/input-that-the-run-has-touched-is-not-compared.md) | Fixed later |
 | [A signal can interrupt `mkdir` in a watched program](../tests/known_bugs/signal-interrupts-mkdir-in-a-watched-program) | Open |
 | A file that is made through a dangling link or `/proc/self`, or a socket, [stops a resume](../tests/known_bugs/own-write-that-the-launcher-misses-stops-a-resume) | Open |
 | Once, a cut of a few seconds during a restore cost 60 s: "answered no request", and then a rollback and the right bytes | Not explained. A guess: one end of a control connection was gone, and a quiet control connection is never replaced. |

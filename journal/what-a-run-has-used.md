@@ -46,9 +46,9 @@ The hard part is to tell the run's own new files from anybody else's, after a cr
 | A preloaded library | It misses static programs, and glibc's own calls. |
 | The program declares its outputs | Every program that writes snapshots would have to change. |
 
-Chosen: a seccomp filter with a listener, which all of the workers' descendants inherit, and which needs no privilege. It stops only the calls that open to write, truncate, make, rename or remove.
+Chosen: a seccomp filter with a listener, which all of the workers' descendants inherit, and which needs no privilege. It stops only the calls that truncate, make, rename or remove.
 The launcher finds their folder by its inode, so links and containers don't matter, and logs a new entry before the call goes on. The call has not run yet, so those that must fail are left out:
-`makedirs(exist_ok=True)` would else have made a whole folder of inputs the run's own. `O_RDWR` alone proves nothing, since Fortran opens its inputs so. Its outputs show by `ftruncate`.
+`makedirs(exist_ok=True)` would else have made a whole folder of inputs the run's own. A file that was there is the run's own only once the run [empties or replaces it](bugs/input-that-the-run-has-touched-is-not-compared.md).
 No filter is set up for a program without such a folder, for an empty one, or for our own commands.
 
 All other entries must stay as the run's first listing has them: at a resume, before a worker's restart, and when a host returns. The hosts' logs meet beside the checkpoints, and otherwise in the ledger,
@@ -62,7 +62,7 @@ Linux before 5.7 has no such filter, and there any change refuses the resume.
 
 A first plan ignored a host's note if the run had committed since. A `drop` or a search commits too, and would have silenced all notes.
 
-What is left: a host that is new to a job without checkpoints has no listing. And a stranger's edit of one of the run's own files passes.
+A host without a listing is [held to a digest](bugs/added-host-is-not-held-to-a-named-folder.md). What is left: a stranger's edit of one of the run's own files passes.
 
 ## Outputs
 

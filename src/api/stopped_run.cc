@@ -15,22 +15,6 @@
 namespace epocharray::detail {
 namespace {
 
-/// For a host that joins a running job. The others are right, and need not stop for it.
-void exit_if_a_folder_has_changed(const Inputs& inputs, uint64_t run,
-                                  const std::vector<std::string>& outputs) {
-  std::map<std::string, bool> is_same;
-  for (const FolderCheck& check : inputs.folder_checks) {
-    if (check.run == run) is_same[check.name] |= check.is_same;
-  }
-  for (const auto& [name, is_it] : is_same) {
-    if (is_it || !inputs.files.contains(name) || std::ranges::count(outputs, name) != 0) continue;
-    exit_as_unfit(fmt::format(
-        "this host can't join the job: the folder {0} has changed since the run began, and not by "
-        "the run. If that has no bearing on the answer, add --may-differ '{0}'",
-        name));
-  }
-}
-
 /// A simulation keeps its steps in work arrays. One that has refused its input before it made any
 /// has nothing to lose, and its advice must work without --start-over. Only the disks know that.
 bool has_failed_without_steps(const wire::Run& run, const Catalogue& catalogue) {
@@ -53,6 +37,49 @@ bool needs_resume(const wire::LedgerRecord& record, const Metadata& store) {
 bool is_held_to_run(Worker& worker) {
   const auto of_job = static_cast<Start>(worker.ledger_record().purpose().start());
   return of_job != Start::resume_changed && of_job != Start::visit;
+}
+
+/// Of the job's input folders, those that this host may not see as the saved work did.
+struct DoubtfulFolders {
+  std::vector<std::string> changed;
+  std::vector<std::string> unknown;  ///< Its launcher has no listing of them.
+};
+
+DoubtfulFolders doubtful_folders(Worker& worker, const Inputs& own, const Worker::RankInfo& rank) {
+  const uint64_t saved = run_in_store(worker, rank.run);
+  const bool goes_on = worker.metadata().run().id() == saved && is_held_to_run(worker);
+  if (!rank.was_under_way && !goes_on) return {};
+  std::map<std::string, bool> is_same;
+  for (const FolderCheck& check : own.folder_checks) {
+    // When a job takes up a run, the ledger has pooled its hosts' verdicts.
+    if (check.run == rank.run || (check.run == saved && !rank.was_under_way))
+      is_same[check.name] |= check.is_same || !rank.was_under_way;
+  }
+  DoubtfulFolders folders;
+  for (const auto& name : folders_to_compare(worker.ledger_record().purpose().inputs(), own)) {
+    const auto verdict = is_same.find(name);
+    if (verdict == is_same.end()) {
+      folders.unknown.push_back(name);
+    } else if (!verdict->second) {
+      folders.changed.push_back(name);
+    }
+  }
+  return folders;
+}
+
+/// The other hosts are right, and need not stop for this one.
+void exit_if_in_doubt(const DoubtfulFolders& folders, uint64_t run) {
+  if (!folders.changed.empty()) {
+    exit_as_unfit(fmt::format(
+        "this host can't join the job: the folder {0} has changed since the run began, and not by "
+        "the run. If that has no bearing on the answer, add --may-differ '{0}'",
+        folders.changed.front()));
+  }
+  if (folders.unknown.empty()) return;
+  for (const std::string& name : folders.unknown) ask_about_folder(run, name);
+  exit_to_start_again(fmt::format(
+      "this worker starts again once the folder {} has been compared with that of the other hosts",
+      folders.unknown.front()));
 }
 
 }  // namespace
@@ -92,9 +119,11 @@ void Client::choose_whether_to_commit() {
   if (settings.only_reads) return commit_nothing("this command may only read the store");
   bool repeats_run = false;
   std::vector<std::string> outputs;
+  DoubtfulFolders folders;
   std::string why = runtime_.enter([&](Worker& worker) {
     const Metadata& store = worker.metadata();
     outputs = files_outside(worker.ledger_record().purpose().inputs(), settings.inputs);
+    folders = doubtful_folders(worker, settings.inputs, rank_info_);
     repeats_run = is_same(store.run().command(), worker.ledger_record().purpose().command());
     // This worker's copy of the ledger's record may be older than the job's first commit.
     if (store.run().id() == rank_info_.run) return std::string();
@@ -106,8 +135,7 @@ void Client::choose_whether_to_commit() {
     }
     return why_not_to_commit(record, needs_resume(record, store));
   });
-  if (rank_info_.was_under_way)
-    exit_if_a_folder_has_changed(settings.inputs, rank_info_.run, outputs);
+  exit_if_in_doubt(folders, rank_info_.run);
   std::ranges::for_each(outputs, report_output);
   report_run(rank_info_.run);
   if (!why.empty()) commit_nothing(std::move(why));

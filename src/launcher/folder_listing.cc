@@ -99,4 +99,19 @@ std::vector<NamedFolder::Change> NamedFolder::changes(const Listing& listing,
   return found;
 }
 
+std::array<uint64_t, 2> NamedFolder::digests_of(const Listing& listing, const IsOwn& is_own) {
+  std::array<uint64_t, 2> sums{};
+  for (const auto& [key, state] : listing) {
+    uint64_t above = key;
+    while (listing.contains(above) && !is_own(above)) above = listing.at(above).parent;
+    if (listing.contains(above)) continue;
+    const auto digest = [&, entry = key](uint64_t value) {
+      return digest_of_text(fmt::format("{} {}", entry, value));
+    };
+    sums[0] += digest(state.stamp);
+    sums[1] += digest(state.bytes != 0 ? state.bytes : state.stamp);
+  }
+  return sums;
+}
+
 }  // namespace epocharray

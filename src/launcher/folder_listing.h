@@ -3,6 +3,7 @@
 
 #include <sys/stat.h>
 
+#include <array>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -39,6 +40,9 @@ struct NamedFolder {
   };
   /// The entries that are not as in `listing`, but for those that `is_own`, and all below them.
   std::vector<Change> changes(const Listing& listing, const IsOwn& is_own) const;
+  /// Two digests of the same part of `listing`: by stamps, which hosts that share the folder have
+  /// in common, and by bytes as far as it has them, which copies have.
+  static std::array<uint64_t, 2> digests_of(const Listing& listing, const IsOwn& is_own);
 
  private:
   enum class Next { enter, skip, stop };

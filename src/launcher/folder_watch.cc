@@ -101,6 +101,12 @@ void sync_and_prune(const fs::path& file) {
   for (size_t index = kMaxRuns; index < runs.size(); ++index) fs::remove_all(runs[index], ignored);
 }
 
+std::string entries_for(const std::set<uint64_t>& keys, uint64_t run) {
+  std::string entries;
+  for (const uint64_t key : keys) entries += fmt::format("{:016x}\n", key ^ run);
+  return entries;
+}
+
 void warn(const std::string& folder, std::string_view why) {
   write_log_line(LogLevel::warning,
                  fmt::format("a resume or a worker's restart may be refused for the folder {}, "
@@ -134,7 +140,8 @@ FolderWatch::FolderWatch(const JobOptions& options, const fs::path& home)
   const NoSignals no_signals;
   saver_.emplace(1);
   try {
-    notifier_.emplace(std::bind_front(&FolderWatch::note_write, this));
+    notifier_.emplace(std::bind_front(&FolderWatch::note_write, this),
+                      std::bind_front(&FolderWatch::note_append, this));
   } catch (const std::system_error& error) {
     warn(folders_.front().name,
          fmt::format("the run's own writes can't be seen: {}", error.what()));
@@ -197,10 +204,22 @@ void FolderWatch::list(Folder& folder) {
     warn(folder.name, fmt::format("it has over {} entries", NamedFolder::kMaxEntries));
 }
 
+bool FolderWatch::is_own(uint64_t key, uint64_t run) const {
+  return own_.contains(key ^ run) || (run == run_ && written_.contains(key));
+}
+
+std::set<uint64_t> FolderWatch::digests_of(const Folder& folder, uint64_t run) const {
+  const NamedFolder::Listing* listing = folder.listing_for(run);
+  if (listing == nullptr) return {};
+  const auto [by_stamps, by_bytes] =
+      NamedFolder::digests_of(*listing, [&](uint64_t key) { return is_own(key, run); });
+  return {by_stamps + folder.key_of({}), by_bytes + folder.key_of({})};
+}
+
 NamedFolder::IsOwn FolderWatch::own_of(uint64_t run) const {
   return [this, run](uint64_t key) {
     const std::lock_guard lock(mutex_);
-    return own_.contains(key ^ run) || (run == run_ && written_.contains(key));
+    return is_own(key, run);
   };
 }
 
@@ -218,10 +237,15 @@ void FolderWatch::read_logs(bool keeps_own) {
   }
 }
 
-std::string FolderWatch::own_entries() const {
+std::string FolderWatch::own_entries() {
   const std::lock_guard lock(mutex_);
+  const size_t keys = 1 + written_.size() + own_.size();
+  if (run_ != 0 && std::exchange(digested_keys_, keys) != keys) {
+    digests_.clear();
+    for (const Folder& folder : folders_) digests_ += entries_for(digests_of(folder, run_), run_);
+  }
   const size_t most = kMaxToldEntries * kBytesPerEntry;
-  return logged_here_.substr(logged_here_.size() - std::min(logged_here_.size(), most));
+  return logged_here_.substr(logged_here_.size() - std::min(logged_here_.size(), most)) + digests_;
 }
 
 void FolderWatch::learn(const std::string& entries) {
@@ -282,6 +306,26 @@ FolderWatch::Unexplained FolderWatch::compare_with_start() {
   };
 }
 
+FolderWatch::Unexplained FolderWatch::compare_with_hosts(uint64_t run, const std::string& name) {
+  const auto folder = std::ranges::find(folders_, name, &Folder::name);
+  const NamedFolder::Listing* listing =
+      folder == folders_.end() ? nullptr : folder->listing_for(run);
+  std::vector<NamedFolder::Change> changes;
+  // This host's own writes belong to no run yet.
+  if (listing != nullptr) changes = folder->changes(*listing, own_of(0));
+  return [=, this]() -> std::optional<fs::path> {
+    read_logs(/*keeps_own=*/false);
+    const bool is_as_listed = listing != nullptr && !first_foreign(changes, run);
+    const std::lock_guard lock(mutex_);
+    const auto is_told = [&](uint64_t digest) { return own_.contains(digest ^ run); };
+    // Another worker of this host may have been let in while the asking one was starting.
+    if (run != run_ && !(is_as_listed && std::ranges::any_of(digests_of(*folder, run), is_told)))
+      return name;
+    checks_.push_back({run, name, listing != nullptr ? folder->place : 0, true});
+    return std::nullopt;
+  };
+}
+
 const NamedFolder::Listing* FolderWatch::Folder::listing_for(uint64_t run) const {
   for (const Earlier& each : earlier) {
     if (each.run == run && each.is_same) return &each.listing;
@@ -305,7 +349,8 @@ pid_t FolderWatch::watch(const std::function<pid_t()>& spawn) {
 
 void FolderWatch::keep_note_of(uint64_t run) {
   const std::lock_guard lock(mutex_);
-  if (folders_.empty() || std::exchange(run_, run) == run) return;
+  if (std::exchange(run_, run) == run || folders_.empty()) return;
+  digested_keys_ = 0;
   std::erase_if(checks_, [&](const FolderCheck& check) { return check.run == run; });
   for (const Folder& folder : folders_) {
     checks_.push_back({run, folder.name, folder.place, true});
@@ -315,6 +360,8 @@ void FolderWatch::keep_note_of(uint64_t run) {
     save(name_of_listing(folder), [=](const fs::path& file) {
       if (listing != nullptr && (replaces || !fs::exists(file))) write_listing(file, *listing);
     });
+    // With --checkpoint, the hosts learn from the logs alone.
+    if (written_places_ > 1) log(digests_of(folder, run));
   }
   log(written_);
 }
@@ -346,9 +393,26 @@ void FolderWatch::note_write(WriteNotifier::Inode inode, const std::string& name
   overdue_save_ = logged;
 }
 
+void FolderWatch::note_append(WriteNotifier::Inode inode) {
+  const auto found = by_inode_.find(inode);
+  if (found == by_inode_.end()) return;
+  const auto& [folder, within] = found->second;
+  std::unique_lock lock(mutex_);
+  const auto is_its_own = [&, key = folder->key_of(within)](uint64_t run) {
+    return is_own(key, run);
+  };
+  if (folder->may_differ || ignored_.contains(folder->name) || is_its_own(run_) ||
+      std::ranges::any_of(folder->earlier, is_its_own, &Earlier::run) ||
+      std::exchange(has_seen_append_, true))
+    return;
+  lock.unlock();
+  warn(folder->name, fmt::format("the program appends to {}, which counts as an input because it "
+                                 "was there when this launcher started",
+                                 within.string()));
+}
+
 void FolderWatch::log(const std::set<uint64_t>& keys) {
-  std::string entries;
-  for (const uint64_t key : keys) entries += fmt::format("{:016x}\n", key ^ run_);
+  const std::string entries = entries_for(keys, run_);
   logged_here_ += entries;
   if (entries.empty()) return;
   save(name_of_log_, [entries](const fs::path& path) {

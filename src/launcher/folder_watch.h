@@ -1,9 +1,10 @@
 // Tells what a run writes to the folders that its arguments name from what anybody else changes.
 //
-// An entry is the run's *own* only if a launcher has seen a process of the run make, replace or
-// remove it. All others must stay as the run's *listing* has them. The launcher keeps that listing,
-// and a log of its host's own entries, in its folder and beside the checkpoints. It logs an entry
-// before the process may go on, so that a crash loses none.
+// An entry is the run's *own* only if a launcher has seen a process of the run make, empty, replace
+// or remove it. All others must stay as the run's *listing* has them. The launcher keeps that
+// listing, and a log of its host's own entries, in its folder and beside the checkpoints. It logs
+// an entry before the process may go on, so that a crash loses none. A host without the listing is
+// held to the digests of it that the others pass on among their own entries.
 #pragma once
 
 #include <deque>
@@ -37,7 +38,7 @@ class FolderWatch {
   void ignore(const std::string& name);
 
   /// A text from which the job's other hosts learn this one's own entries, and the way to learn.
-  std::string own_entries() const;
+  std::string own_entries();
   void learn(const std::string& entries);
   /// Returns a change that no host is known to have made, among those that one look has found. A
   /// new look would never catch up with hosts that keep writing.
@@ -47,6 +48,9 @@ class FolderWatch {
   Unexplained compare_with_runs();
   /// For a worker's restart.
   Unexplained compare_with_start();
+  /// For a folder of `run` of which `checks` tells nothing. Its result adds that once it finds the
+  /// folder as another host of the run has it.
+  Unexplained compare_with_hosts(uint64_t run, const std::string& name);
 
  private:
   struct Earlier {
@@ -73,7 +77,10 @@ class FolderWatch {
   std::optional<std::filesystem::path> first_foreign(
       const std::vector<NamedFolder::Change>& changes, uint64_t run) const;
   void note_write(WriteNotifier::Inode inode, const std::string& name);
-  // These two need the mutex.
+  void note_append(WriteNotifier::Inode inode);
+  // These four need the mutex.
+  bool is_own(uint64_t key, uint64_t run) const;
+  std::set<uint64_t> digests_of(const Folder& folder, uint64_t run) const;
   void log(const std::set<uint64_t>& keys);
   void save(const std::string& name, std::function<void(const std::filesystem::path&)> write);
 
@@ -88,13 +95,16 @@ class FolderWatch {
   std::multimap<WriteNotifier::Inode, std::pair<const Folder*, std::filesystem::path>> by_inode_;
   std::deque<std::future<void>> syncs_;  // Only `saver_` uses them.
 
-  mutable std::mutex mutex_;  // For the next eight.
+  mutable std::mutex mutex_;  // For the next eleven.
   std::vector<FolderCheck> checks_;
   std::set<std::string> ignored_;
   uint64_t run_ = 0;
   std::set<uint64_t> written_;  // The keys that this launcher has found to be own.
   std::set<uint64_t> own_;      // From the logs and from other hosts. Each is a key XOR its run.
   std::string logged_here_;
+  std::string digests_;       // Of the listings, as entries.
+  size_t digested_keys_ = 0;  // How many own keys were known when those were taken.
+  bool has_seen_append_ = false;
   std::shared_future<void> last_save_, overdue_save_;
 
   std::optional<boost::asio::thread_pool> saver_;

@@ -109,7 +109,7 @@ Task<Outcome> Supervisor::run(RestOfJob* rest) {
   rest_ = rest;
   Scope telling;
   if (rest_ != nullptr && !folders_.is_idle()) telling.spawn(keep_telling_own_entries());
-  co_await find_foreign_change(&FolderWatch::compare_with_runs);
+  if (!folders_.is_idle()) co_await find_foreign_change(&FolderWatch::compare_with_runs);
   for (bool is_replay_due = true; is_replay_due;) {
     co_await run_workers();
     is_replay_due = co_await must_replay_end();
@@ -247,6 +247,10 @@ Task<> Supervisor::keep_running(Worker& worker) {
       co_await sleep(loop_, kRestartDelay);
       continue;
     }
+    if (!worker.heard.asked_folders.empty()) {
+      co_await compare_asked_folders(worker);
+      continue;
+    }
     if (worker.has_run && !folders_.is_idle()) {
       const auto entry = co_await find_foreign_change(&FolderWatch::compare_with_start);
       if (entry) keep_out(worker, *entry);
@@ -348,8 +352,23 @@ void Supervisor::keep_out(Worker& worker, const std::filesystem::path& changed) 
   dismiss(worker, SIGKILL);
 }
 
+Task<> Supervisor::compare_asked_folders(Worker& worker) {
+  for (const auto& asked : std::exchange(worker.heard.asked_folders, {})) {
+    const Comparison compare = [asked](FolderWatch* folders) {
+      return folders->compare_with_hosts(asked.first, asked.second);
+    };
+    const auto change = co_await find_foreign_change(compare);
+    if (!change) continue;
+    fail({loop_.now(), 1,
+          fmt::format("this host can't join the job: it can't be shown that its folder {0} holds "
+                      "what the run began with. Give it those files. If that has no bearing on "
+                      "the answer, add --may-differ '{0}'",
+                      asked.second)});
+    break;
+  }
+}
+
 Task<std::optional<std::filesystem::path>> Supervisor::find_foreign_change(Comparison compare) {
-  if (folders_.is_idle()) co_return std::nullopt;
   Task<FolderWatch::Unexplained> look =
       on_a_thread<FolderWatch::Unexplained>(loop_, std::bind_front(compare, &folders_));
   const FolderWatch::Unexplained unexplained = co_await look;
@@ -403,6 +422,10 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       break;
     case Report::Kind::run:
       folders_.keep_note_of(strtoull(report->text.c_str(), nullptr, 10));
+      break;
+    case Report::Kind::folder:
+      heard.asked_folders.emplace_back(strtoull(report->text.c_str(), nullptr, 10),
+                                       report->text.substr(report->text.find(' ') + 1));
       break;
     case Report::Kind::lease_holder:
       if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();

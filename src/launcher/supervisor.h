@@ -129,6 +129,7 @@ class Supervisor {
     bool has_finished = false;  ///< It has left the job, and then exited with 0.
     bool retired = false;
     bool wants_rerun = false;
+    std::vector<std::pair<uint64_t, std::string>> asked_folders;  ///< Each with its run.
   };
   struct Worker : WorkerStatus {
     size_t index = 0;
@@ -171,7 +172,9 @@ class Supervisor {
   bool may_restart(Worker& worker, const Exit& exit);
   void keep_out_if_code_changed(Worker& worker);
   void keep_out(Worker& worker, const std::filesystem::path& changed);
-  using Comparison = FolderWatch::Unexplained (FolderWatch::*)();
+  /// Fails this launcher if a folder about which the worker has asked may not be the job's.
+  Task<> compare_asked_folders(Worker& worker);
+  using Comparison = std::function<FolderWatch::Unexplained(FolderWatch*)>;
   /// A change that no host of the job has made.
   Task<std::optional<std::filesystem::path>> find_foreign_change(Comparison compare);
   Task<> keep_telling_own_entries();

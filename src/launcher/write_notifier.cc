@@ -26,7 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum class Effect { opens, rewrites, makes, removes, renames };
+enum class Effect { opens, rewrites, truncates, makes, removes, renames };
 constexpr int kNone = -1;
 constexpr size_t kMaxListeners = 256;
 /// What a system call does, and which of its arguments say to what.
@@ -34,26 +34,24 @@ struct Call {
   int number;
   Effect effect;
   int descriptor, path;
-  int flags = kNone;
+  int flags = kNone;  ///< Of a call that opens.
 };
 
 constexpr Call kCalls[] = {
-    {SYS_openat, Effect::opens, 0, 1, 2},        {SYS_truncate, Effect::rewrites, kNone, 0},
-    {SYS_ftruncate, Effect::rewrites, 0, kNone}, {SYS_mkdirat, Effect::makes, 0, 1},
-    {SYS_mknodat, Effect::makes, 0, 1},          {SYS_linkat, Effect::makes, 2, 3},
-    {SYS_symlinkat, Effect::makes, 1, 2},        {SYS_unlinkat, Effect::removes, 0, 1},
-    {SYS_renameat, Effect::renames, 0, 1},       {SYS_renameat, Effect::renames, 2, 3},
-    {SYS_renameat2, Effect::renames, 0, 1},      {SYS_renameat2, Effect::renames, 2, 3},
+    {SYS_openat, Effect::opens, 0, 1, 2},         {SYS_truncate, Effect::truncates, kNone, 0},
+    {SYS_ftruncate, Effect::truncates, 0, kNone}, {SYS_mkdirat, Effect::makes, 0, 1},
+    {SYS_mknodat, Effect::makes, 0, 1},           {SYS_linkat, Effect::makes, 2, 3},
+    {SYS_symlinkat, Effect::makes, 1, 2},         {SYS_unlinkat, Effect::removes, 0, 1},
+    {SYS_renameat, Effect::renames, 0, 1},        {SYS_renameat, Effect::renames, 2, 3},
+    {SYS_renameat2, Effect::renames, 0, 1},       {SYS_renameat2, Effect::renames, 2, 3},
 #ifdef SYS_open
-    {SYS_open, Effect::opens, kNone, 0, 1},      {SYS_creat, Effect::rewrites, kNone, 0},
-    {SYS_mkdir, Effect::makes, kNone, 0},        {SYS_mknod, Effect::makes, kNone, 0},
-    {SYS_link, Effect::makes, kNone, 1},         {SYS_symlink, Effect::makes, kNone, 1},
-    {SYS_unlink, Effect::removes, kNone, 0},     {SYS_rmdir, Effect::removes, kNone, 0},
-    {SYS_rename, Effect::renames, kNone, 0},     {SYS_rename, Effect::renames, kNone, 1},
+    {SYS_open, Effect::opens, kNone, 0, 1},       {SYS_creat, Effect::rewrites, kNone, 0},
+    {SYS_mkdir, Effect::makes, kNone, 0},         {SYS_mknod, Effect::makes, kNone, 0},
+    {SYS_link, Effect::makes, kNone, 1},          {SYS_symlink, Effect::makes, kNone, 1},
+    {SYS_unlink, Effect::removes, kNone, 0},      {SYS_rmdir, Effect::removes, kNone, 0},
+    {SYS_rename, Effect::renames, kNone, 0},      {SYS_rename, Effect::renames, kNone, 1},
 #endif
 };
-/// O_RDWR alone proves no write: Fortran opens its inputs so.
-constexpr unsigned kFlagsOfWriters = O_WRONLY | O_TRUNC | O_APPEND;
 
 /// For the calling thread, and the processes that it starts.
 Descriptor install_filter() {
@@ -67,8 +65,7 @@ Descriptor install_filter() {
     std::vector<sock_filter> own{kNotify};
     if (call.flags != kNone) {
       own = {load(offsetof(seccomp_data, args) + call.flags * sizeof(uint64_t)),
-             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kFlagsOfWriters | O_CREAT, 0, 1), kNotify,
-             kAllow};
+             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, O_TRUNC | O_CREAT, 0, 1), kNotify, kAllow};
     }
     steps.push_back(
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, uint32_t(call.number), 0, uint8_t(own.size())));
@@ -138,20 +135,30 @@ bool can_rename(const seccomp_notif& request) {
 }
 
 /// The call has not run yet. So leave out those that must fail, such as `mkdir` of an input.
-void tell_of(const Call& call, const seccomp_notif& request, const WriteNotifier::OnWrite& tell) {
+void tell_of(const Call& call, const seccomp_notif& request, const WriteNotifier::OnWrite& tell,
+             const WriteNotifier::OnAppend& on_append) {
   const fs::path path = path_of(call, request);
   struct stat file {
   }, folder{};
   const bool exists = stat(path.c_str(), &file) == 0;
   const uint64_t flags = call.flags == kNone ? O_CREAT | O_TRUNC : request.data.args[call.flags];
   bool changes_folder = true;
+  const bool is_file = exists && S_ISREG(file.st_mode);
   switch (call.effect) {
     case Effect::opens:
     case Effect::rewrites:
-      if (exists && S_ISREG(file.st_mode) && (flags & kFlagsOfWriters) != 0 &&
-          (flags & O_EXCL) == 0)
-        tell({file.st_dev, file.st_ino}, "");
+      if (is_file && (flags & O_EXCL) == 0) {
+        if ((flags & O_TRUNC) != 0) {
+          tell({file.st_dev, file.st_ino}, "");
+        } else if ((flags & O_APPEND) != 0) {
+          on_append({file.st_dev, file.st_ino});
+        }
+      }
       changes_folder = !exists && (flags & O_CREAT) != 0;
+      break;
+    case Effect::truncates:
+      if (is_file && request.data.args[1] == 0) tell({file.st_dev, file.st_ino}, "");
+      changes_folder = false;
       break;
     case Effect::makes:
       changes_folder = !exists;
@@ -177,8 +184,9 @@ Result run_on(boost::asio::thread_pool& thread, const std::function<Result()>& w
 
 }  // namespace
 
-WriteNotifier::WriteNotifier(OnWrite on_write)
+WriteNotifier::WriteNotifier(OnWrite on_write, OnAppend on_append)
     : on_write_(std::move(on_write)),
+      on_append_(std::move(on_append)),
       calls_(run_on<Descriptor>(spawner_, install_filter)),
       bell_(eventfd(0, EFD_CLOEXEC)) {
   if (!bell_) throw_errno("make", "an eventfd");
@@ -216,7 +224,7 @@ bool WriteNotifier::receive(seccomp_notif& request) {
 void WriteNotifier::listen() {
   for (seccomp_notif request{}; receive(request);) {
     for (const Call& call : kCalls) {
-      if (call.number == request.data.nr) tell_of(call, request, on_write_);
+      if (call.number == request.data.nr) tell_of(call, request, on_write_, on_append_);
     }
     ++idle_listeners_;
     seccomp_notif_resp answer{.id = request.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};

@@ -1,5 +1,6 @@
-// Tells a launcher which files its workers, and all their descendants, are about to make, replace
-// or remove. It is a seccomp filter with a listener, which needs Linux 5.7 and no privilege.
+// Tells a launcher which files its workers, and all their descendants, are about to make, empty,
+// replace or remove. It is a seccomp filter with a listener, which needs Linux 5.7 and no
+// privilege.
 #pragma once
 
 #include <linux/seccomp.h>
@@ -23,12 +24,14 @@ class WriteNotifier {
  public:
   /// It means the same in every mount namespace.
   using Inode = std::pair<dev_t, ino_t>;
-  /// Gets a folder and a name in it, or an existing file and no name. The call waits meanwhile.
-  /// It runs on several threads at once.
+  /// Gets a folder and a name in it, or a file that is to be emptied and no name. The call waits
+  /// meanwhile. It runs on several threads at once.
   using OnWrite = std::function<void(Inode, const std::string& name)>;
+  /// The same, for an existing file that is opened to append.
+  using OnAppend = std::function<void(Inode)>;
 
   /// Throws std::system_error if the kernel has no such filters.
-  explicit WriteNotifier(OnWrite on_write);
+  WriteNotifier(OnWrite on_write, OnAppend on_append);
   WriteNotifier(const WriteNotifier&) = delete;
   WriteNotifier& operator=(const WriteNotifier&) = delete;
   ~WriteNotifier();
@@ -43,6 +46,7 @@ class WriteNotifier {
   void listen();
 
   OnWrite on_write_;
+  OnAppend on_append_;
   boost::asio::thread_pool spawner_{1};  // The launcher's only thread with the filter.
   Descriptor calls_, bell_;
   std::mutex receiving_;  // Also for `listeners_`.

@@ -138,7 +138,7 @@ def test_a_resume_compares_the_programs_modules(run, write, folder):
 
 
 def test_a_resume_compares_the_named_folders_that_were_not_empty(run, write, folder):
-    write("each_turn = lambda: open('logs/first', 'a').write('more')")
+    write("each_turn = lambda: open('logs/own', 'a').write('more')")
     words = *PROGRAM, "parts", "logs", "results"
     for name in words[-3:]:
         (folder / name).mkdir()

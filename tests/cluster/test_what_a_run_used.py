@@ -269,7 +269,7 @@ def test_workers_that_load_two_versions_commit_nothing(run, write, folder):
 
 WRITES = """
 def each_turn():
-    with open(f"data/snapshot-{time.time_ns()}", "w") as file, open("data/log", "a") as log:
+    with open(f"data/snapshot-{time.time_ns()}", "w") as file, open("data/turns", "a") as log:
         print("rows", file=file), print("a turn", file=log)
 """
 
@@ -352,6 +352,19 @@ def test_a_call_that_fails_makes_no_input_the_runs(run, write, folder, data, cal
     assert advice_of(run("--resume", *PROGRAM, "data"))[1] == "data"
 
 
+@pytest.mark.parametrize("call", [
+    "open('data/part', 'a+')", "os.system('touch data/part')", "os.open('data/part', os.O_WRONLY)",
+    "os.truncate('data/part', 1)"])
+def test_an_input_that_the_run_opens_to_write_is_still_compared(run, write, folder, data, call):
+    write(call)
+    crash(job := run(*PROGRAM, "data"))
+    assert ("the program appends to part" in job.stderr) == ("a+" in call)
+    stop(run("--resume", *PROGRAM, "data"))
+    (data / "part").write_text("2")
+    (folder / "hold").unlink()
+    assert advice_of(run("--resume", *PROGRAM, "data"))[1] == "data"
+
+
 def test_a_folder_of_checkpoints_that_hangs_holds_up_no_output(run, write, folder, data):
     write(WRITES)
     job = run("--checkpoint", "saved", *PROGRAM, "data")
@@ -394,6 +407,52 @@ def test_a_restart_tells_hosts_files_from_a_strangers(make_hosts, write, folder,
     kill_a_worker()
     jobs[2].wait_for_output("data/foreign has changed after the job began")
     finish(folder, jobs[0], jobs[1])
+
+
+def test_an_added_host_is_held_to_a_shared_folder(make_hosts, write, folder, data):
+    """The run adds files all the time, and has emptied one that was there."""
+    def add(*options):
+        return hosts.launch(2, "--host", hosts.addresses[2], *options, *words,
+                            among=[0, 1], env=ENV)
+
+    write(WRITES + "open('data/log', 'w').write(str(os.getpid()))")
+    words = *OPTIONS, *PROGRAM, "data"
+    hosts = make_hosts(3)
+    jobs = hosts.launch_all(*words, among=[0, 1], env=ENV)
+    jobs[0].wait_for_output("holding", times=3)
+    (data / "deep/new").touch()
+    assert advice_of(refused := add())[1] == "data" and "holding" not in refused.stdout
+    (data / "deep/new").unlink()
+    (added := add()).wait_for_output("holding")
+    finish(folder, *jobs.values(), added)
+
+
+@pytest.mark.parametrize("change, is_stopped", [("echo 2 > deep/part", False), ("rm -r *", True)])
+def test_a_wiped_host_is_held_to_its_copy(make_hosts, write, folder, data, change, is_stopped):
+    def launch(host):
+        return hosts.launch(host, *OPTIONS, "--run", "r", *PROGRAM, "data", env=ENV)
+
+    def give_copy(host):
+        shutil.copytree(data, folder / f"home-{host}/data", dirs_exist_ok=True)
+        shutil.copy(folder / "adds.py", folder / f"home-{host}")
+
+    write("os.chdir('..')")
+    hosts = make_hosts(3)
+    enter = hosts.wrapper
+    hosts.wrapper = lambda host: [*enter(host), "env", "-C", folder / f"home-{host}"]
+    for host in range(3):
+        give_copy(host)
+    jobs = [launch(host) for host in range(3)]
+    jobs[2].wait_for_output("holding", times=3)
+    hosts.destroy(2)
+    subprocess.run(change, shell=True, cwd=folder / "home-2/data", check=True)
+    if is_stopped:
+        hosts.crash(0, 1)
+        jobs = [launch(0), launch(1)]
+    assert advice_of(refused := launch(2))[1] == "data" and "holding" not in refused.stdout
+    give_copy(2)
+    (back := launch(2)).wait_for_output("holding")
+    finish(folder, *jobs[:2], back)
 
 
 def test_a_folder_that_is_too_large_to_compare_is_not_taken_for_the_same(run, folder, data):

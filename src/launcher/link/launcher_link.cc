@@ -69,7 +69,7 @@ constexpr std::array kReportKinds{
     "code",        "output",        "run",     "joining", "lease_holder",  "running",
     "saved_phase", "keeps_syncing", "failure", "result",  "no_ledger",     "leaving",
     "job_end",     "left",          "retired", "drained", "nothing_to_do", "rerun",
-    "exit",        "checkpoint",    "update"};
+    "exit",        "checkpoint",    "folder",  "update"};
 static_assert(kReportKinds.size() == size_t(Report::Kind::update) + 1);
 
 constexpr std::array kPathSettings{"/data_folder", "/ledger_folder", "/checkpoint/folder",
@@ -209,6 +209,10 @@ void report_code(const std::string& file, const std::string& module_name) {
 }
 
 void report_run(uint64_t run) { send({Report::Kind::run, std::to_string(run)}); }
+
+void ask_about_folder(uint64_t run, const std::string& name) {
+  send({Report::Kind::folder, fmt::format("{} {}", run, name)});
+}
 
 void report_joining() {
   if (g_has_left) throw UsageError(kJoinedTwice);

@@ -60,6 +60,9 @@ void report_code(const std::string& file, const std::string& module_name = "");
 void report_output(const std::string& file);
 /// Tells the launcher the id of the run that this worker's job has begun or taken up.
 void report_run(uint64_t run);
+/// Asks the launcher to compare a named folder with that of the other hosts of `run`, before it
+/// starts this worker again.
+void ask_about_folder(uint64_t run, const std::string& name);
 /// Tells the launcher that this process is about to join the job. From then on the process ends
 /// when the launcher no longer listens to it, even if a script has put it in another process group.
 /// Throws UsageError if the process has left the launcher's job already.
@@ -149,6 +152,7 @@ struct Report {
     rerun,
     exit,
     checkpoint,
+    folder,
     update
   };
   Kind kind{};

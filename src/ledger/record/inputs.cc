@@ -176,6 +176,17 @@ std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& ow
   return names;
 }
 
+std::vector<std::string> folders_to_compare(const wire::Inputs& job, const Inputs& own) {
+  std::vector<std::string> names;
+  for (const std::string& name : job.names()) {
+    const auto variable = own.variables.find(name);
+    if (look_up(job.files(), key_for(name)) == Inputs::kFolder &&
+        (variable == own.variables.end() || variable->second != Inputs::kMayDiffer))
+      names.push_back(name);
+  }
+  return names;
+}
+
 bool agree(const wire::Inputs& a, const wire::Inputs& b) { return differing_keys(a, b).empty(); }
 
 std::string differences(const wire::Inputs& a, const wire::Inputs& b) {

@@ -35,6 +35,9 @@ void inherit_inputs(wire::Inputs& job, const wire::Inputs& run);
 /// made.
 std::vector<std::string> files_outside(const wire::Inputs& job, const Inputs& own);
 
+/// The names of the folders that are inputs of `job`, but for those in which `own` may differ.
+std::vector<std::string> folders_to_compare(const wire::Inputs& job, const Inputs& own);
+
 /// From now on, `job` holds nobody to a variable in which the `hosts` that start it differ: it is
 /// each host's own. But if one host has left behind the value
 /// that another has now, that is a study's parameter, and their loops are at different turns. Hosts

@@ -19,13 +19,9 @@ So all that is left is to refuse a second loop.
 - **In every language** only the body's thread may ask. The first thread that asks would not do: a pool runs many tasks on one thread.
 - **In Python** each `iter` gives a new iterator, and the first to ask owns the share. Loops that share a wrapper are told apart by the call
   and the line that they ask from. A program may call `iter` any number of times before, as some versions of Python do for a generator expression.
-- **A wrapper hides a second entry.** `for` calls `iter` on the `enumerate`, and never on the share. So a wrapper in a variable, whose loop was left
-  and entered again, gave exactly the calls of one loop. Now the statement that asks must itself have made the share or its iterator: the same call,
-  and that line or a later one, since a statement may have several. Entering it again then makes a second iterator or a second share, and both are refused.
-  That also refuses harmless programs, at their first item: `next(items)` in a `while`, a generator that calls `phase.share` itself, and `bar = tqdm(share)`.
-- **In C++** a share is a range: `begin` works once, and `++` says that the item is done. At first `next` stayed, so as to break no program,
-  and returned an optional that noted its line and any unwinding. That missed a `break` in a loop that was entered again. An old program now fails to compile.
-- **In C and Fortran** nothing shows how a loop ended, so `ea_item_done` says it. There is no `finally` in which to misplace it. An old program fails at its second `ea_next`, with that advice.
+- **In C++** `next` returns an optional that notes if an exception unwinds it. A range with one `begin` would have broken every right program.
+  A request from another line is a second loop, unless the last item is still held, as in a `for` statement.
+- **In C and Fortran** there are no exceptions to hide. A body that calls `ea_next` again has said that its item is done.
 
 Each refusal also fails the phase, since the code that hid the first exception may well hide this one.
 
@@ -35,6 +31,10 @@ consumers takes the bytecode again. An exception that is not swallowed fails the
 
 A program that swallows an exception and asks again from the same place, through the same iterator, has caught it inside its loop. That is
 how a program skips an item on purpose, and it commits.
-So does a Python statement that keeps its own wrapper, as in
-`for item in (kept := kept or enumerate(share))`, which stays a known bug. Whether the wrapper outlives its loop would not tell: a generator that has
-ended lets go of the share, also if it is kept. Tracing the asking call would, but slows all of that thread's code, and takes the debugger's hook.
+
+## A call that ends each item
+
+[unmerged/end-of-an-item.patch](unmerged/end-of-an-item.patch) was merged for twenty minutes, against a loop that is left and entered again. In C++ a share became a range that begins once, and `next` went.
+C and Fortran had to call `ea_item_done`. Python refused any wrapper that the loop's own statement had not made, and so also `bar = tqdm(share)`, `next(items)` in a `while`, and a generator that calls `phase.share`.
+That broke every program of 0.3.0 with a share in the first three languages, and still missed `for item in (kept := kept or enumerate(share))`.
+The rule is that an item is done when its loop asks for the next, and those programs keep to it. So it was taken back.

@@ -25,7 +25,6 @@ contains
       status = ea_next(phase, begin, end)
       if (status /= ea_ok .or. begin == end) return
       status = diffuse_chunk(step, begin, end)
-      if (status == ea_ok) status = ea_item_done(phase)
     end do
   end function
 

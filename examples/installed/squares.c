@@ -37,7 +37,6 @@ static ea_status for_each_block(ea_phase* phase, const program* self, ea_intent 
       return visited;
     }
     ea_release(checkout);
-    TRY(ea_item_done(phase));
   }
 }
 

@@ -97,10 +97,6 @@ module epocharray
       type(c_ptr), value :: phase
       integer(c_int64_t), intent(out) :: begin, end
     end function
-    integer(c_int) function ea_item_done(phase) bind(c)
-      import
-      type(c_ptr), value :: phase
-    end function
     integer(c_int) function ea_skip_remaining_items(phase) bind(c)
       import
       type(c_ptr), value :: phase

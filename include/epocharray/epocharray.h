@@ -83,11 +83,9 @@ int ea_thread_index(void);
 /* Collective. These begin the same two loops, for a body that asks for its items with ea_next. */
 ea_status ea_share_items(ea_phase* phase, uint64_t count);
 ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t records);
-/* Gives this worker's next item or chunk, or an empty range if none is left. It fails, and so does
- * the phase, on any thread but the body's, or if the previous item had no ea_item_done. */
+/* Says that the previous item is done, and gives this worker's next item or chunk, or an empty
+ * range if none is left. On any thread but the body's it fails, and so does the phase. */
 ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end);
-/* Call it when all work on the item has succeeded, or to skip the item on purpose. */
-ea_status ea_item_done(ea_phase* phase);
 /* A body that stops asking before the loop's end must say so, or its phase fails. */
 ea_status ea_skip_remaining_items(ea_phase* phase);
 

@@ -17,8 +17,8 @@
 #pragma once
 
 #include <charconv>
+#include <exception>
 #include <functional>
-#include <iterator>
 #include <map>
 #include <optional>
 
@@ -68,75 +68,69 @@ struct Items {
   static constexpr std::uint64_t kMostForSaves = 1 << 20;
 };
 
-namespace detail {
-class ShareCursor;
-}
-
 /// This worker's part of a parallel loop, for a body that asks for each item instead of passing a
 /// callback. It feeds one loop, on the body's own thread; for several threads use Phase::for_each.
 /// Valid until the phase begins its next loop, or ends.
 ///
-///     for (const std::uint64_t item : phase.share(Items{100})) work_on(item);
-///
-/// An item is done when the loop advances past it. So a `break`, a `return` or an exception that
-/// leaves the loop fails the phase with UsageError. To go on after an exception, catch it inside
-/// the loop.
+///     const Share share = phase.share(Items{100});
+///     while (const auto item = share.next()) work_on(*item);
 class Share {
+  /// A call of `next`, and what became of its Item.
+  struct Request {
+    std::string_view file;
+    int line = 0;
+    bool is_first = false;
+    std::atomic<bool> was_tested = false, was_unwound = false;
+  };
+
  public:
-  /// Must not outlive its Share.
-  class Iterator {
+  /// An item, or nothing. Its lifetime tells the share whether the loop that took it has ended.
+  class Item : public std::optional<std::uint64_t> {
    public:
-    using value_type = std::uint64_t;
-    using difference_type = std::ptrdiff_t;
-
-    Iterator(Iterator&&) = default;
-    Iterator& operator=(Iterator&&) = default;
-
-    std::uint64_t operator*() const { return *item_; }
-    /// Says that the item is done, and takes the next.
-    Iterator& operator++() {
-      item_ = share_->take(/*is_first=*/false);
-      return *this;
+    Item(const Item&) = default;
+    Item& operator=(const Item&) = default;
+    ~Item() {
+      if (has_value() && std::uncaught_exceptions() > exceptions_) request_->was_unwound = true;
     }
-    void operator++(int) { ++*this; }
-    bool operator==(std::default_sentinel_t) const { return !item_; }
+
+    explicit operator bool() const {
+      request_->was_tested = true;
+      return has_value();
+    }
 
    private:
     friend class Share;
-    explicit Iterator(const Share* share) : share_(share), item_(share->take(/*is_first=*/true)) {}
+    Item(std::optional<std::uint64_t> item, std::shared_ptr<Request> request)
+        : optional(item), request_(std::move(request)) {}
 
-    const Share* share_;
-    std::optional<std::uint64_t> item_;
+    std::shared_ptr<Request> request_;
+    int exceptions_ = std::uncaught_exceptions();
   };
 
-  /// Takes the first item. A second call throws UsageError, and so does taking an item on any
-  /// thread but the body's. The phase then fails too. Taking an item also throws if the phase has
-  /// begun another loop since this one: loops don't nest.
-  Iterator begin() const { return Iterator(this); }
-  std::default_sentinel_t end() const { return {}; }
+  /// Says that the previous item is done, and returns the next, or nothing once there is no more
+  /// to do. Keep asking until then: a phase that leaves items undone fails with UsageError.
+  ///
+  /// This call throws UsageError on any thread but the body's, after an exception has unwound an
+  /// Item, and in a second loop. The phase then fails too. To go on after an exception, catch it
+  /// inside the loop. A loop that asks from several lines must keep its Item in one variable.
+  /// It also throws if the phase has begun another loop since this one: loops don't nest.
+  Item next(const char* file = __builtin_FILE(), int line = __builtin_LINE()) const;
   /// Gives up the items that are waiting for this worker, as a search may once it has its answer.
   /// The other workers go on with theirs.
   void skip_remaining_items() const;
 
  private:
   friend class Phase;
-  friend class detail::ShareCursor;
   Share(detail::Client* client, detail::AttemptId attempt, std::uint64_t loop,
         std::function<void(std::uint64_t)> ahead)
       : client_(client), attempt_(attempt), loop_(loop), ahead_(std::move(ahead)) {}
-
-  std::optional<std::uint64_t> take(bool is_first) const;
-  /// Throws unless the attempt is running, and this is the body's thread.
-  void check_asker() const;
-  /// Throws UsageError, and fails the phase even if the program catches that.
-  [[noreturn]] void refuse(std::string_view cause) const;
 
   detail::Client* client_;
   detail::AttemptId attempt_;
   std::uint64_t loop_;
   std::function<void(std::uint64_t)> ahead_;
   /// Copies of the share have this in common. Only the body's thread uses it.
-  std::shared_ptr<bool> has_begun_ = std::make_shared<bool>(false);
+  std::shared_ptr<std::shared_ptr<Request>> latest_ = std::make_shared<std::shared_ptr<Request>>();
 };
 
 /// One attempt at a phase. Valid inside the phase's body only.

@@ -161,8 +161,7 @@ class Phase(Reductions):
 
         A share feeds one loop, on the body's thread, and an item is done when that loop asks for
         the next. The phase fails if a `break` or an exception ends the loop, or if another loop or
-        thread asks. A wrapper such as `enumerate` belongs in the `for` statement, around this call.
-        For several threads use `for_each`.
+        thread asks. For several threads use `for_each`.
         """
         return self._for_one_loop(self._shared(items, rows))
 

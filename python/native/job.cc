@@ -33,19 +33,8 @@ struct ReductionsHandle {
 };
 
 struct ShareHandle {
-  std::optional<std::uint64_t> next() {
-    if (place) {
-      ++*place;
-    } else {
-      place = share.begin();
-    }
-    if (*place == share.end()) return std::nullopt;
-    return **place;
-  }
-
   SessionPtr session;
   Share share;
-  std::optional<Share::Iterator> place = std::nullopt;  // From the first request on.
 };
 
 struct AccumulatorHandle {
@@ -163,7 +152,10 @@ auto ask(auto method) {
 void bind_phase(py::module_& module) {
   py::class_<ShareHandle>(module, "Share")
       .def("next",
-           [](ShareHandle& self) { return self.session->call([&](Job&) { return self.next(); }); })
+           [](const ShareHandle& self) {
+             return self.session->call(
+                 [&](Job&) -> std::optional<std::uint64_t> { return self.share.next(); });
+           })
       .def("skip_remaining_items", [](const ShareHandle& self) {
         self.session->call([&](Job&) { self.share.skip_remaining_items(); });
       });

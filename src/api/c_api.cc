@@ -6,7 +6,6 @@
 #include <shared_mutex>
 
 #include "api/c_checkouts.h"
-#include "api/for_each.h"
 #include "epocharray/epocharray.hpp"
 
 using namespace epocharray;
@@ -68,17 +67,13 @@ static_assert(EA_MIN == int(Reduce::min) && EA_MAX == int(Reduce::max));
 
 thread_local std::string t_last_error;
 
-std::shared_ptr<detail::ShareCursor> cursor_of(Share share) {
-  return std::make_shared<detail::ShareCursor>(std::move(share));
-}
-
 /// The attempt whose body is running. An `ea_phase*` is no address, but the number of an attempt.
 /// So it is never reused, and a thread may keep it for as long as it likes. Thread-safe.
 class RunningBody {
  public:
   struct State {
     Phase phase;
-    std::shared_ptr<detail::ShareCursor> share;
+    std::optional<Share> share;
     std::optional<Chunks> chunks;  // If the loop is over an array.
   };
 
@@ -261,7 +256,7 @@ int ea_thread_index() { return Phase::thread_index(); }
 ea_status ea_share_items(ea_phase* phase, uint64_t count) {
   return guarded([&] {
     Phase attempt = running_body().get(phase)->phase;
-    running_body().set(phase, {attempt, cursor_of(attempt.share(Items{count}))});
+    running_body().set(phase, {attempt, attempt.share(Items{count})});
   });
 }
 
@@ -269,7 +264,7 @@ ea_status ea_share_array(ea_phase* phase, const ea_array* array, uint64_t record
   return guarded([&] {
     Phase attempt = running_body().get(phase)->phase;
     const Chunks chunks = chunks_of(attempt, array, records);
-    running_body().set(phase, {attempt, cursor_of(attempt.share(chunks)), chunks});
+    running_body().set(phase, {attempt, attempt.share(chunks), chunks});
   });
 }
 
@@ -278,7 +273,7 @@ ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end) {
     const auto body = running_body().get(phase);
     if (!body->share) throw UsageError("ea_next was called before any loop had begun");
     Range range;
-    if (const std::optional<uint64_t> item = body->share->next()) {
+    if (const Share::Item item = body->share->next()) {
       range = body->chunks ? (*body->chunks)[*item] : Range{*item, *item + 1};
     }
     *begin = range.begin;
@@ -286,18 +281,10 @@ ea_status ea_next(ea_phase* phase, uint64_t* begin, uint64_t* end) {
   });
 }
 
-ea_status ea_item_done(ea_phase* phase) {
-  return guarded([&] {
-    const auto body = running_body().get(phase);
-    if (!body->share) throw UsageError("ea_item_done was called before any loop had begun");
-    body->share->finish_item();
-  });
-}
-
 ea_status ea_skip_remaining_items(ea_phase* phase) {
   return guarded([&] {
     const auto body = running_body().get(phase);
-    if (body->share) body->share->share().skip_remaining_items();
+    if (body->share) body->share->skip_remaining_items();
   });
 }
 

@@ -43,11 +43,8 @@ constexpr std::string_view kLeftEarly =
     "inside the loop. To stop early on purpose, call `skip_remaining_items` after the loop (in C "
     "and Fortran, ea_skip_remaining_items)";
 constexpr std::string_view kSecondLoop =
-    "a share feeds one loop, and a second has begun on it. Catch exceptions inside the loop, and "
-    "in place of batches use larger items";
-constexpr std::string_view kItemIsNotDone =
-    "ea_next was called although the previous item is not done. Call ea_item_done at the end of "
-    "each item";
+    "a share feeds one loop, and a second has asked it for an item. Ask from one line, as in "
+    "`while (const auto item = share.next())`, and in place of batches use larger items";
 constexpr std::string_view kAskedByAnotherThread =
     "a share was asked for an item by another thread than the body's, so nobody could tell whether "
     "that item was done. To run items on several threads, use `for_each` (in C and Fortran, "
@@ -164,35 +161,22 @@ std::optional<uint64_t> detail::take_item(Client& client, AttemptId id, uint64_t
   return taken->item;
 }
 
-void Share::refuse(std::string_view cause) const {
-  client_->runtime().attempts().note_half_done(attempt_, cause);
-  throw UsageError(std::string(cause));
-}
-
-void Share::check_asker() const {
+Share::Item Share::next(const char* file, int line) const {
   detail::Attempts& attempts = client_->runtime().attempts();
   attempts.check(attempt_);
+  const auto refuse = [&](std::string_view cause) {
+    attempts.note_half_done(attempt_, std::string(cause));
+    throw UsageError(std::string(cause));
+  };
   if (!attempts.is_leader()) refuse(kAskedByAnotherThread);
-}
-
-std::optional<uint64_t> Share::take(bool is_first) const {
-  check_asker();
-  if (std::exchange(*has_begun_, true) && is_first) refuse(kSecondLoop);
-  return detail::take_item(*client_, attempt_, loop_, ahead_);
-}
-
-std::optional<uint64_t> detail::ShareCursor::next() {
-  share_.check_asker();
-  if (is_amid_item_) share_.refuse(kItemIsNotDone);
-  const std::optional<uint64_t> item = share_.take(/*is_first=*/false);
-  is_amid_item_ = item.has_value();
-  return item;
-}
-
-void detail::ShareCursor::finish_item() {
-  share_.check_asker();
-  if (!std::exchange(is_amid_item_, false))
-    throw UsageError("ea_item_done was called without an item from ea_next");
+  std::shared_ptr<Request>& latest = *latest_;
+  if (latest) {
+    if (latest->was_unwound) refuse(kLeftEarly);
+    const bool is_still_held = latest.use_count() > 1;
+    if ((latest->line != line || latest->file != file) && !is_still_held) refuse(kSecondLoop);
+  }
+  latest.reset(new Request{.file = file, .line = line});
+  return {detail::take_item(*client_, attempt_, loop_, ahead_), latest};
 }
 
 void Share::skip_remaining_items() const {

@@ -25,19 +25,4 @@ std::optional<uint64_t> take_item(Client& client, AttemptId id, uint64_t loop,
 void run_on_threads(Client& client, const std::function<void()>& work,
                     const std::function<void()>& on_start = nullptr);
 
-/// A loop over a share for C and Fortran, where only a call can say that an item is done.
-class ShareCursor {
- public:
-  explicit ShareCursor(Share share) : share_(std::move(share)) {}
-
-  /// Fails the phase if the previous item was not finished.
-  std::optional<uint64_t> next();
-  void finish_item();
-  const Share& share() const { return share_; }
-
- private:
-  Share share_;
-  bool is_amid_item_ = false;  // Only the body's thread uses it.
-};
-
 }  // namespace epocharray::detail

@@ -96,18 +96,10 @@ WRAPPERS = (lambda items: items, iter, enumerate, Wrapper, passing_on,
 
 
 def one_loop_over_a_share(job):
-    def wrapped(wrap, phase):
-        for _ in wrap(
-                phase.share(100)):
-            phase.sum("n", 1)
-
-    def in_a_comprehension(phase):
-        phase.sum("n", len([item
-                            for item in enumerate(phase.share(100))]))
-
-    def in_a_generator_expression(phase):
+    def by_next(phase):
         items = phase.share(100)
-        phase.sum("n", sum(1 for _ in enumerate(items)))
+        while next(items, None) is not None:
+            phase.sum("n", 1)
 
     async def in_a_task(phase):
         for _ in phase.share(100):
@@ -116,12 +108,10 @@ def one_loop_over_a_share(job):
 
     def with_a_pool(phase):
         with ThreadPoolExecutor(2) as pool:
-            phase.sum("n", len(list(pool.map(id, list(phase.share(100))))))
+            phase.sum("n", len(list(pool.map(id, phase.share(100)))))
 
-    for body in (*(functools.partial(wrapped, wrap) for wrap in WRAPPERS), in_a_comprehension,
-                 in_a_generator_expression, with_a_pool,
-                 lambda phase: count(phase, phase.share(100)),
-                 lambda phase: asyncio.run(in_a_task(phase))):
+    bodies = [lambda phase, wrap=wrap: count(phase, wrap(phase.share(100))) for wrap in WRAPPERS]
+    for body in *bodies, by_next, with_a_pool, lambda phase: asyncio.run(in_a_task(phase)):
         assert job.phase("count", body)["n"] == 100
 
 
@@ -146,34 +136,6 @@ def second_loops_over_a_share(job):
             continue  # A generator that has ended asks the share for nothing.
         with raises(ea.Error, match="a share feeds one loop"):
             job.phase("count", functools.partial(*case))
-
-
-def loops_that_are_entered_again(job):
-    def by_for(make, ending, phase):
-        items = make(phase)
-        for is_first in True, False:
-            with contextlib.suppress(OSError, ea.UsageError):
-                for _ in items:
-                    if is_first and ending == "raise":
-                        raise OSError
-                    if is_first:
-                        break
-
-    def by_next(phase):
-        items = phase.share(100)
-        for is_first in True, False:
-            with contextlib.suppress(ea.UsageError):
-                while next(items, None) is not None and not is_first:
-                    pass
-
-    def with_its_own_share(phase):
-        yield from phase.share(100)
-
-    makers = [with_its_own_share, *(lambda p, wrap=wrap: wrap(p.share(100)) for wrap in WRAPPERS)]
-    cases = itertools.product([by_for], makers, ("raise", "break"))
-    for body in by_next, *(functools.partial(*case) for case in cases):
-        with raises(ea.Error, match="a share feeds one loop"):
-            job.phase("count", body)
 
 
 def batches_of_a_share(job):
@@ -211,7 +173,7 @@ def a_share_of_an_aborted_attempt(job):
     def body(phase):
         shares.append(phase.share(100))
         if len(shares) == 1:
-            next(iter(shares[0]))
+            next(shares[0])
             wait_for_all(job)
             raise ea.EpochAborted("a machine was lost")
         for ask in next, list:

@@ -22,8 +22,7 @@ def run(start, *arguments):
 
 @pytest.mark.parametrize("program", [
     "shares_that_are_left_early", "exception_in_a_last_item", "one_loop_over_a_share",
-    "second_loops_over_a_share", "loops_that_are_entered_again",
-    "batches_of_a_share", "other_threads_take_from_a_share",
+    "second_loops_over_a_share", "batches_of_a_share", "other_threads_take_from_a_share",
     "a_share_of_an_aborted_attempt", "loops_over_neighbours", "refused_assignments",
     "torn_assignments", "torn_assignment_in_a_phase", "threads_that_write_columns",
     "threads_that_write_long_columns", "recover_after_refused_syncs", "changes_in_a_full_cache",

@@ -107,7 +107,7 @@ Calls calls_in_cpp(Job& job, Phase& phase, uint64_t first) {
           [=] { mine.sum(name_for("sum", first), 1); },
           [=] { mine.gather_bytes(name_for("all", first), 0, std::as_bytes(std::span(&kOne, 1))); },
           [=] { mine.set_attribute(name_for("attribute", first), "1"); },
-          [=] { share.begin(); }};
+          [=] { share.next(); }};
 }
 
 TEST(Aborts, BeforeEachCallOfCpp) {

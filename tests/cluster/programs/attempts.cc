@@ -123,10 +123,10 @@ TEST(Attempts, AThreadThatRunsTheRetrysItemsDoesNoOldWork) {
       phase.accumulate(array, sum);  // A barrier, as above.
       throw EpochAborted("once more");
     }
-    for (const uint64_t item : share) {
+    while (const auto item = share.next()) {
       on_own_thread([&, mine = phase.on(array)] {
-        EXPECT_THROW(old_share->begin(), EpochAborted);
-        mine.write({4 * item, 4 * item + 1})[0] += 1;
+        EXPECT_THROW(old_share->next(), EpochAborted);
+        mine.write({4 * *item, 4 * *item + 1})[0] += 1;
         for (const Change& change : old_work) EXPECT_THROW(change(), EpochAborted);
       });
     }
@@ -136,7 +136,7 @@ TEST(Attempts, AThreadThatRunsTheRetrysItemsDoesNoOldWork) {
 
 /// Counts the items, and throws in the first if it `fails`.
 void count_items(const Share& share, const Reductions& sums, bool fails) {
-  for ([[maybe_unused]] const uint64_t item : share) {
+  while (const auto item = share.next()) {
     if (fails) throw std::runtime_error("this item's file can't be read");
     sums.sum("done", 1);
   }
@@ -164,9 +164,9 @@ TEST(Attempts, ASecondLoopOverAShareHidesNoException) {
   EXPECT_THAT([&] { job.phase("count", in_two_loops); }, throws<Error>("inside the loop"));
   const auto catching_inside = [&](Phase& phase) {
     const Share share = phase.share(Items{100});
-    for (const uint64_t item : share) {
+    while (const auto item = share.next()) {
       try {
-        if (item == 42) throw std::out_of_range("no such file");
+        if (*item == 42) throw std::out_of_range("no such file");
       } catch (const std::out_of_range&) {
         continue;
       }
@@ -178,33 +178,46 @@ TEST(Attempts, ASecondLoopOverAShareHidesNoException) {
 
 TEST(Attempts, ASecondLoopOverAShareHidesNoBreak) {
   Job job = Job::join();
-  const auto entered_again = [](Phase& phase) {
-    const Share share = phase.share(Items{100});
-    for (const bool leaves : {true, false}) {
-      try {
-        for ([[maybe_unused]] const uint64_t item : Share(share))
-          if (leaves) break;
-      } catch (const UsageError&) {
-        continue;
-      }
-    }
-  };
-  EXPECT_THAT([&] { job.phase("count", entered_again); }, throws<Error>("feeds one loop"));
+  using Loop = std::function<void(const Share&)>;
+  const std::vector<Loop> left_early{[](const Share& share) {
+                                       while (const std::optional<uint64_t> item = share.next())
+                                         break;
+                                     },
+                                     [](const Share& share) {
+                                       while (const auto item = share.next()) break;
+                                     },
+                                     [](const Share& share) {
+                                       for (auto item = share.next(); item; item = share.next())
+                                         break;
+                                     },
+                                     [](const Share& share) {
+                                       for (int taken = 0;
+                                            const std::optional<uint64_t> item = share.next();) {
+                                         if (++taken == 2) break;
+                                       }
+                                     }};
+  for (const Loop& first : left_early) {
+    const auto body = [&](Phase& phase) {
+      const Share share = phase.share(Items{100});
+      first(share);
+      count_items(share, phase, false);
+    };
+    EXPECT_THAT([&] { job.phase("count", body); }, throws<Error>("feeds one loop"));
+  }
 }
 
 TEST(Attempts, OneLoopMayAskAShareFromSeveralLines) {
-  static_assert(std::ranges::input_range<Share>);
   Job job = Job::join();
   const auto with_a_skip = [](Phase& phase) {
     const Share share = phase.share(Items{100});
-    auto item = share.begin();
-    while (item != share.end()) {
+    auto item = share.next();
+    while (item) {
       if (*item % 2 == 0) {
-        ++item;
+        item = share.next();
         continue;
       }
       phase.sum("done", 1);
-      ++item;
+      item = share.next();
     }
   };
   EXPECT_EQ(job.phase("count", with_a_skip).integer("done"), 50);

@@ -178,8 +178,7 @@ TEST_F(CAttempts, AnOldPhaseGivesNoItemOfTheRetry) {
     std::thread([&] { EXPECT_EQ(ea_next(old, &begin, &end), EA_EPOCH_ABORTED); }).join();
     EXPECT_EQ(ea_share_items(old, 90), EA_EPOCH_ABORTED);
     int64_t items = 0;
-    while (ea_next(phase, &begin, &end) == EA_OK && begin < end)
-      items += ea_item_done(phase) == EA_OK ? 1 : 0;
+    while (ea_next(phase, &begin, &end) == EA_OK && begin < end) ++items;
     ea_reduce_integers(job, "items", EA_SUM, &items, 1);
   };
   abort_between([&](ea_phase* phase) { ea_share_items(old = phase, 90); }, retry);
@@ -197,7 +196,6 @@ TEST(CCalls, OnlyTheBodysThreadAsksForItems) {
     ea_status status = ea_share_items(phase, 100);
     std::thread([&] { EXPECT_NE(ea_next(phase, &begin, &end), EA_OK); }).join();
     while (status == EA_OK && (status = ea_next(phase, &begin, &end)) == EA_OK && begin < end) {
-      status = ea_item_done(phase);
     }
     return status;
   };
@@ -266,26 +264,6 @@ TEST(CCalls, ALoopThatIsLeftEarlyMustSaySo) {
   EXPECT_EQ(ea_run_phase(job, "search", body, job), EA_OK);
   EXPECT_NE(ea_run_phase(job, "count", body, nullptr), EA_OK);
   EXPECT_THAT(ea_last_error(), testing::HasSubstr("ea_skip_remaining_items"));
-  EXPECT_EQ(ea_leave(job), EA_OK);
-}
-
-TEST(CCalls, ALoopThatIsEnteredAgainHidesNoItem) {
-  ea_job* job = nullptr;
-  ASSERT_EQ(ea_join(&job), EA_OK);
-  const ea_phase_body body = [](ea_phase* phase, void* leaves) {
-    ea_share_items(phase, 100);
-    EXPECT_NE(ea_item_done(phase), EA_OK);
-    for (int round = 0; round < 2; ++round) {
-      for (uint64_t begin = 0, end = 0; ea_next(phase, &begin, &end) == EA_OK && begin < end;) {
-        if (leaves != nullptr && begin == 42) break;
-        ea_item_done(phase);
-      }
-    }
-    return EA_OK;
-  };
-  EXPECT_EQ(ea_run_phase(job, "count", body, nullptr), EA_OK);
-  EXPECT_NE(ea_run_phase(job, "count", body, job), EA_OK);
-  EXPECT_THAT(ea_last_error(), testing::HasSubstr("Call ea_item_done"));
   EXPECT_EQ(ea_leave(job), EA_OK);
 }
 

@@ -188,12 +188,13 @@ TEST(Phases, OneWhoseHookThrowsDoesNotCommitThoughItGoesOn) {
   const auto fail = [](uint64_t) -> int { throw std::runtime_error("no such file"); };
   const auto asking_on = [&](Phase& phase) {
     const Share share = phase.share(Items{.count = 40, .ahead = fail});
-    try {
-      for ([[maybe_unused]] const uint64_t item : share) continue;
-    } catch (const std::runtime_error& error) {
-      if (dynamic_cast<const Error*>(&error) != nullptr) throw;
+    for (bool has_more = true; has_more;) {
+      try {
+        has_more = share.next().has_value();
+      } catch (const std::runtime_error& error) {
+        if (dynamic_cast<const Error*>(&error) != nullptr) throw;
+      }
     }
-    share.skip_remaining_items();
   };
   EXPECT_THAT([&] { job.phase("ahead", asking_on); }, throws<Error>("for_each"));
   const auto without_homes = [&](Phase& phase) {
@@ -319,7 +320,7 @@ TEST(Phases, WorkersThatCutAnArrayDifferentlyAreRefused) {
   const Chunks chunks = array.chunks(334 + job.rank());  // Three on every worker.
   const auto with_for_each = [&](Phase& phase) { phase.for_each(chunks, [](Range) {}); };
   const auto with_share = [&](Phase& phase) {
-    for ([[maybe_unused]] const uint64_t chunk : phase.share(chunks)) continue;
+    for (const Share share = phase.share(chunks); share.next();) continue;
   };
   EXPECT_THAT([&] { job.phase("for_each", with_for_each); }, refused);
   EXPECT_THAT([&] { job.phase("share", with_share); }, refused);

@@ -1,6 +1,6 @@
 # README.md tells what each folder is for. They are listed here from the bottom up.
 
-foreach(folder memory stored sort motion knn pairs fof resident gravity haloes files fft mesh tasks)
+foreach(folder memory stored sort motion knn pairs fof resident files fft mesh gravity haloes tasks)
   add_subdirectory(${folder})
 endforeach()
 

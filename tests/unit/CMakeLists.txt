@@ -43,6 +43,7 @@ ea_test(trees_test COMPUTES SHARDS 4 SOURCES trees/local_tree_test.cc trees/spac
         trees/traversal_test.cc DEPENDS ea_knn_kernels)
 ea_test(file_checksum_test SOURCES dataflow/formats/file_checksum_test.cc DEPENDS ea_formats)
 ea_test(exact_sum_test SOURCES dataflow/passes/exact_sum_test.cc DEPENDS ea_passes)
+ea_test(lines_test SOURCES trees/fft/lines_test.cc DEPENDS ea_fft_lines)
 ea_test(remainders_test SOURCES trees/remainders_test.cc DEPENDS ea_pairs)
 ea_test(pace_test COMPUTES SOURCES trees/gravity/forecast_test.cc trees/gravity/leapfrog_test.cc
         trees/gravity/pace_test.cc trees/gravity/save_clock_test.cc DEPENDS ea_gravity)

@@ -125,23 +125,4 @@ void RealLineTransform::apply_to_odd(std::span<Complex> line) {
   }
 }
 
-// Two real lines make one complex line.
-void transform_hartley(std::span<float> lines, std::size_t count) {
-  EA_CHECK(count % 2 == 0);
-  const std::size_t length = lines.size() / count;
-  LineTransform transform(length, Direction::forward);
-  std::vector<Complex> from(length), to(length);
-  for (std::size_t line = 0; line < count; line += 2) {
-    for (std::size_t i = 0; i < length; ++i)
-      from[i] = {lines[i * count + line], lines[i * count + line + 1]};
-    transform.apply(from, to);
-    for (std::size_t i = 0; i < length; ++i) {
-      const Complex mirror = to[i == 0 ? 0 : length - i];
-      const Complex sum = to[i] + mirror, difference = to[i] - mirror;
-      lines[i * count + line] = static_cast<float>((sum.real() - difference.imag()) / 2);
-      lines[i * count + line + 1] = static_cast<float>((sum.imag() + difference.real()) / 2);
-    }
-  }
-}
-
 }  // namespace epocharray::trees::fft

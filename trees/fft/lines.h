@@ -51,7 +51,8 @@ class RealLineTransform {
   std::vector<Complex> roots_, from_, to_;
 };
 
-/// The real Hartley transform of `count` interleaved lines, in place. `count` is even.
+/// The real Hartley transform of `count` interleaved lines, in place. `count` is a multiple of 8,
+/// and the length has only small factors.
 void transform_hartley(std::span<float> lines, std::size_t count);
 
 }  // namespace epocharray::trees::fft

@@ -6,7 +6,7 @@ ea_numeric_library(gravity_kernels FAST
           mesh/split.cc mesh/stages.cc
   KERNELS simd/direct_kernel.cc simd/kernels.cc simd/mesh_kernels.cc
           simd/multipole_kernel.cc simd/point_walk.cc
-  DEPENDS ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
+  DEPENDS ea_fft_lines ea_tree_memory absl::cleanup Boost::headers fmt::fmt)
 
 ea_numeric_library(gravity
   SOURCES clumps.cc flyby.cc forecast.cc leapfrog.cc memory_steps.cc pace.cc rungs.cc simulation.cc split_steps.cc

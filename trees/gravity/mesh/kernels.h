@@ -45,11 +45,6 @@ struct PairLaw {
 
 class MeshKernels {
  public:
-  static constexpr int kLines = kBrickSide * kBrickSide;
-
-  /// Hartley transforms of kLines interleaved lines. Applying it twice multiplies the lines by
-  /// their length.
-  virtual void transform(std::span<float> lines) const = 0;
   /// Adds the points, times `per_mass`, whose stencils lie within the block. A point at `position`
   /// is in the cell (position + shift) x scale.
   virtual void deposit(std::span<const SourcePoint> points, const Position& shift,

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "trees/fft/lines.h"
 #include "trees/gravity/multipole.h"
 
 namespace epocharray::trees::gravity {
@@ -14,6 +15,7 @@ using std::numbers::pi;
 /// points twice.
 constexpr int kCubeSide = 4;
 constexpr int kCubeBricks = kCubeSide * kCubeSide * kCubeSide;
+constexpr int kLines = kBrickSide * kBrickSide;  ///< Through a row of bricks.
 constexpr std::size_t kLeavesAhead = 128;
 constexpr std::uint64_t kMostListedPoints = 1 << 19;
 
@@ -218,10 +220,12 @@ void MeshStages::transform(int stage, std::uint64_t item, MeshStore& store) cons
     store.get(source_of(i), brick);
     for_each_cell(axes, [&](int cell, int place) { lines[i * kBrickCells + place] = brick[cell]; });
   }
-  kernels_.transform(lines);
+  // The Green's function is even along each axis, so it can multiply Hartley's transforms as it
+  // would Fourier's. Those are real and their own inverse, so the mesh keeps its shape.
+  fft::transform_hartley(lines, kLines);
   if (axes[0] == 0) {
     solve(row, lines);
-    kernels_.transform(lines);
+    fft::transform_hartley(lines, kLines);
   }
   for (std::int64_t i = 0; i < count; ++i) {
     for_each_cell(axes, [&](int cell, int place) { brick[cell] = lines[i * kBrickCells + place]; });
@@ -234,7 +238,7 @@ void MeshStages::transform(int stage, std::uint64_t item, MeshStore& store) cons
 void MeshStages::solve(const Index3& row, std::span<float> lines) const {
   const std::int64_t cells = shape_.cells(0);
   for (std::int64_t x = 0; 2 * x <= cells; ++x) {
-    for (int line = 0; line < MeshKernels::kLines; ++line) {
+    for (int line = 0; line < kLines; ++line) {
       const std::int64_t y = row[1] * kBrickSide + line % kBrickSide,
                          z = row[2] * kBrickSide + line / kBrickSide;
       const double squared =
@@ -243,8 +247,8 @@ void MeshStages::solve(const Index3& row, std::span<float> lines) const {
                                 ? 0
                                 : split_.transform(std::sqrt(squared)) * sharpening_[0][x] *
                                       sharpening_[1][y] * sharpening_[2][z];
-      lines[x * MeshKernels::kLines + line] *= factor;
-      if (x > 0 && 2 * x < cells) lines[(cells - x) * MeshKernels::kLines + line] *= factor;
+      lines[x * kLines + line] *= factor;
+      if (x > 0 && 2 * x < cells) lines[(cells - x) * kLines + line] *= factor;
     }
   }
 }

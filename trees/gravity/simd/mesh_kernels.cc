@@ -2,8 +2,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <complex>
-#include <numbers>
 
 #include "base/check.h"
 #include "trees/gravity/mesh/kernels.h"
@@ -13,7 +11,6 @@
 #include "trees/simd/target_begin.h"
 
 #include "trees/gravity/simd/doubles.h"
-#include "trees/gravity/simd/hartley.h"
 #include "trees/gravity/simd/short_range.h"
 #include "trees/gravity/simd/stencil.h"
 
@@ -46,11 +43,6 @@ ShortRange sum_lone_pairs_with(const PairLaw& law, const FloatPoints& targets, s
 
 class VectorMeshKernels final : public MeshKernels {
  public:
-  void transform(std::span<float> lines) const override {
-    Hartley hartley(lines.size() / kLines);
-    for (int line = 0; line < kLines; line += 2 * kWidth) hartley.transform(&lines[line], kLines);
-  }
-
   void deposit(std::span<const SourcePoint> points, const Position& shift, const Position& scale,
                double per_mass, Block& block) const override {
     for (const SourcePoint& point : points) {

@@ -225,6 +225,7 @@ def test_a_table_is_read_as_users_save_it(generate, folder):
         "class_pk.dat": CLASS_HEADING.format(0)
         + "".join(f"  {k:.12e}   {p:.12e} \n" for k, p in rows),
         "excel.csv": "\ufeffk,P\r\n" + "".join(f"{k},{p}\r\n" for k, p in rows),
+        "pandas.csv": ",P,k\n" + "".join(f"{i},{p},{k}\n" for i, (k, p) in enumerate(rows)),
         "reversed.txt": "".join(f"{k}\t{p}\n" for k, p in rows[::-1]),
     }.items():
         assert_array_equal(positions(name, text), expected)

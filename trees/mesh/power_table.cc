@@ -47,9 +47,23 @@ struct Number {
   double (*load)(const std::byte*);
 };
 
+/// The columns that are named as k and P are, if each name fits just one. Otherwise all.
+std::vector<std::size_t> chosen_columns(const Columns& columns) {
+  const auto named = [&](const char* pattern) {
+    const std::regex name(pattern, std::regex::icase);
+    std::vector<std::size_t> indices;
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      if (std::regex_search(columns[index].name, name)) indices.push_back(index);
+    }
+    return indices;
+  };
+  const auto k = named(R"(^kh?(\b|_))"), power = named(R"(^(p|pk|power)(\b|_))");
+  return k.size() == 1 && power.size() == 1 ? std::vector{k[0], power[0]} : named("");
+}
+
 std::vector<Number> numbers_of(const TableReader& table) {
   std::vector<Number> numbers;
-  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+  for (const std::size_t index : chosen_columns(table.columns)) {
     const Column& column = table.columns[index];
     if (column.is_padding()) continue;
     if (const auto text = table.first_text.find(column.name); text != table.first_text.end())
@@ -85,8 +99,6 @@ std::string fault_in_heading(const TableReader& table) {
     return fmt::format("its heading says '{}'", found.str());
   if (has(R"([[(] *(1 */ *Mpc|Mpc *(\^|\*\*)? *(3|-1)|h */ *kpc|1 */ *kpc) *[\])])"))
     return fmt::format("its heading has the unit {}", found.str());
-  if (has(R"(non-?linear matter power|\blog(10)? *[(_]? *[kP]\b)"))
-    return fmt::format("its heading says '{}'", found.str());
   return "";
 }
 

@@ -30,8 +30,8 @@ class PowerTable {
   std::vector<Knot> knots_;
 };
 
-/// Collective. The rows of a table with two columns. Throws UsageError if it has others, or if its
-/// heading tells of other units, or of another redshift than 0.
+/// Collective. The rows of a table with two columns, or of those named k and P. Throws UsageError
+/// if there are none such, or if its heading tells of other units, or of another redshift than 0.
 std::vector<PowerTable::Row> read_power_rows(Job& job, const dataflow::TableReader& table);
 
 }  // namespace epocharray::trees::mesh

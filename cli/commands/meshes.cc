@@ -24,7 +24,7 @@ mean of a bin's `modes`. The scheme's window is divided out of `power`, but `sho
 subtracted. In redshift space there are also `quadrupole` and `hexadecapole`.
 
 Examples: epocharray power snap_099.0.hdf5 --cells 512 --interlace -o spectrum.csv
-          epocharray power haloes.h5:groups --weight 1 --reference snap.hdf5 --cells 256 --json)";
+          epocharray power haloes.h5:groups --position centre --weight 1 --cells 256 --json)";
 
 void add_mesh_options(CLI::App& app, auto& task) {
   add_point_options(app, task.points, task.input);

@@ -2,20 +2,18 @@
 import json
 import os
 import re
-import runpy
 import signal
 import subprocess
 import sys
-import types
 
 import h5py
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
+import zeldovich as ICS
 from harness import EPOCHARRAY, ROOT, settings_of
 
-ICS = types.SimpleNamespace(**runpy.run_path(ROOT / "examples/cosmology/initial_conditions.py"))
 CLUSTER = ("--workers", 3, "--machines", 3, "--cache", "32MiB", "--threads", 1)
 BODY = [("position", "<f8", (3,)), ("velocity", "<f4", (3,)), ("mass", "<f4")]
 BOX, START = 100, 0.02
@@ -170,13 +168,18 @@ def test_a_header_that_does_not_suit_is_refused_or_warned_of(nbody, folder):
 def test_the_tutorial_with_a_smaller_box(folder):
     page = (ROOT / "docs/cosmology.md").read_text()
     script = "".join(re.findall(r"^```sh\n(.*?)^```", page, re.DOTALL | re.MULTILINE))
-    for large, small in (("--side 64 --box 100", "--side 14 --box 21.875"), (",16,25", ""),
-                         ("python3 examples", f"{sys.executable} -B {ROOT}/examples")):
+    for large, small in (("--side 64 --box 100", "--side 14 --box 21.875"),
+                         ("python3", f"{sys.executable} -B"), (" examples/", f" {ROOT}/examples/")):
         assert large in script
         script = script.replace(large, small)
-    script = re.sub(r"^epocharray (\w+)", rf"{EPOCHARRAY} \1 --workers 2 --threads 1", script, flags=re.MULTILINE)
+    # The spectrum's mesh alone is eight times as large as these caches together.
+    cluster = "--workers 2 --threads 1 --cache 2MiB --block-size 16KiB"
+    script = re.sub(r"^epocharray (\w+)", rf"{EPOCHARRAY} \1 {cluster}", script, flags=re.MULTILINE)
     printed = subprocess.check_output(["sh", "-ec", script], cwd=folder, text=True, timeout=600,
                                       env=os.environ | {"MPLCONFIGDIR": str(folder)})
     assert all(line in printed for line in re.search(r"```text\n(.*?)```", page, re.DOTALL)[1].splitlines())
     assert 5 <= int(re.search(r"haloes hold (\d+)% of the mass", printed)[1]) <= 40
     assert (folder / "universe.png").exists()
+    with h5py.File(folder / "spectrum.h5") as file:
+        linear = np.interp(file["k"][0], *np.loadtxt(ROOT / "examples/cosmology/power.dat").T)
+        assert 0.5 < file["power"][0] / linear < 2

@@ -2,8 +2,6 @@
 
 import json
 import re
-import runpy
-import types
 
 import h5py
 import numpy as np
@@ -12,9 +10,9 @@ from astropy.table import Table
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.integrate import quad, solve_ivp
 
+import zeldovich as ICS
 from harness import ROOT
 
-ICS = types.SimpleNamespace(**runpy.run_path(ROOT / "examples/cosmology/initial_conditions.py"))
 CLUSTER = ("--workers", 1, "--cache", "32MiB", "--threads", 2)
 BOX, MATTER, RADIATION = 100, ICS.OMEGA_M, 7.9e-5
 ONE_STEP = ("--dt", 0.1, "--softening", 1)

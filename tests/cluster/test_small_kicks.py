@@ -12,7 +12,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 from harness import ROOT, settings_of
 from programs import MIB, Store
 
-ICS = runpy.run_path(ROOT / "examples/cosmology/initial_conditions.py")
+ICS = runpy.run_path(ROOT / "tests/cluster/zeldovich.py")
 CLUSTER = ("--workers", 3, "--machines", 3, "--cache", "16MiB", "--threads", 1)
 # Up to 16,384 bodies take their steps in one thread's memory, and more in passes over the store.
 IN_MEMORY, IN_PASSES = 500, 40_000

@@ -1,34 +1,13 @@
 #include "trees/tasks/group_catalogue.h"
 
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <cmath>
 
-#include "dataflow/formats/snapshot.h"
 #include "dataflow/tables/dtype.h"
+#include "trees/tasks/peculiar_velocities.h"
 
 namespace epocharray::trees {
-namespace {
-
-/// Whether the velocities are read from the column to which the header's convention applies: a
-/// snapshot's, or that of an output of `nbody`. A catalogue's SubhaloVel, say, has its own.
-bool reads_stored_velocities(const PointDecoder& input) {
-  const std::vector<std::size_t> columns = input.columns_of(PointDecoder::Role::velocity);
-  if (columns.empty()) return false;
-  const Column& column = input.table().columns[columns[0]];
-  const std::string name(absl::StripSuffix(column.name, "_0"));
-  return hdf5::usual_name(name) == hdf5::kVelocities || (name == "velocity" && column.unit.empty());
-}
-
-/// H0 in the units of the columns that are read, or 0 if the header's units don't convert to those.
-double hubble_constant_of(const PointDecoder& input) try {
-  return input.converted_header().cosmology.value().hubble_constant;
-} catch (const UsageError&) {
-  return 0;  // The groups don't depend on it.
-}
-
-}  // namespace
 
 void check_group_outputs(Job& job, const Destination& output, const TableReader& input) {
   check_keeps_input(output, input);
@@ -52,23 +31,17 @@ void write_group_numbers(Job& job, const fof::Groups& groups, const Tree& tree,
 
 GroupCatalogue::GroupCatalogue(const OpenedInputs& inputs, double link,
                                const std::optional<Cosmology>& completed)
-    : inputs_(&inputs), velocity_unit_(inputs.points().units().velocity) {
+    : inputs_(&inputs) {
   const PointDecoder& input = inputs.points();
   if (std::isfinite(link)) header_.link = link * inputs.length_factor;
   if (inputs.space.periodic()) {
     header_.box = inputs.space.lengths();
     if (!input.units().length.empty()) header_.units_of_constant = {input.units().length, "", ""};
   }
-  header_.cosmology = completed ? completed : input.table().header.cosmology;
-  if (!header_.cosmology) return;
-  Cosmology& cosmology = *header_.cosmology;
-  if (reads_stored_velocities(input)) {
-    to_peculiar_ = std::pow(cosmology.scale_factor, cosmology.velocity_exponent);
-    if (velocity_unit_.empty()) velocity_unit_ = cosmology.peculiar_unit;
-  }
-  cosmology.velocity_exponent = 0;
-  cosmology.peculiar_unit.clear();
-  if (!completed) cosmology.hubble_constant = hubble_constant_of(input);
+  const PeculiarVelocities peculiar(input, completed);
+  header_.cosmology = peculiar.cosmology();
+  to_peculiar_ = peculiar.factor();
+  velocity_unit_ = peculiar.unit();
 }
 
 Columns GroupCatalogue::columns() const {

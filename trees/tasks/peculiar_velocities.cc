@@ -27,8 +27,10 @@ double hubble_constant_of(const PointDecoder& input) try {
 
 }  // namespace
 
-PeculiarVelocities::PeculiarVelocities(const PointDecoder& input)
-    : unit_(input.units().velocity), cosmology_(input.table().header.cosmology) {
+PeculiarVelocities::PeculiarVelocities(const PointDecoder& input,
+                                       const std::optional<Cosmology>& completed)
+    : unit_(input.units().velocity),
+      cosmology_(completed ? completed : input.table().header.cosmology) {
   if (!cosmology_) return;
   if (reads_stored_velocities(input)) {
     factor_ = std::pow(cosmology_->scale_factor, cosmology_->velocity_exponent);
@@ -36,7 +38,7 @@ PeculiarVelocities::PeculiarVelocities(const PointDecoder& input)
   }
   cosmology_->velocity_exponent = 0;
   cosmology_->peculiar_unit.clear();
-  cosmology_->hubble_constant = hubble_constant_of(input);
+  if (!completed) cosmology_->hubble_constant = hubble_constant_of(input);
 }
 
 }  // namespace epocharray::trees

@@ -7,7 +7,9 @@ namespace epocharray::trees {
 
 class PeculiarVelocities {
  public:
-  explicit PeculiarVelocities(const PointDecoder& input);
+  /// A `completed` cosmology replaces the header's, and has its H0 in the input's units already.
+  explicit PeculiarVelocities(const PointDecoder& input,
+                              const std::optional<Cosmology>& completed = std::nullopt);
 
   /// What a decoded velocity is multiplied by, and the unit that it then has.
   double factor() const { return factor_; }

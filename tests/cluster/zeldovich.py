@@ -1,9 +1,7 @@
-"""Writes Zel'dovich initial conditions for a flat LCDM box, as a GADGET snapshot.
+"""Writes Zel'dovich initial conditions as a GADGET snapshot, without the product's help.
 
 Lengths are comoving Mpc/h, velocities km/s and masses 1e10 solar masses/h.
 """
-import argparse
-
 import h5py
 import numpy as np
 from scipy.special import hyp2f1
@@ -69,15 +67,3 @@ def write_snapshot(path, positions, peculiar_velocities, box, a):
 def write_zeldovich(path, start, shift, box, a):
     """`shift` is the displacement that linear growth would reach today."""
     write_snapshot(path, start + growth(a) * shift, a * growth_per_time(a) * shift, box, a)
-
-
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output")
-    parser.add_argument("--side", type=int, default=64, help="particles along each axis")
-    parser.add_argument("--box", type=float, default=100)
-    parser.add_argument("--redshift", type=float, default=49)
-    parser.add_argument("--seed", type=int, default=1)
-    given = parser.parse_args()
-    write_zeldovich(given.output, lattice(given.side, given.box),
-                    displacements(given.side, given.box, given.seed), given.box, 1 / (1 + given.redshift))

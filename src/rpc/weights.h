@@ -43,6 +43,8 @@ class Weights {
     /// Otherwise its link or processor is the slow part, and its own disk is its quickest way.
     bool has_slow_disk = false;
     bool has_slow_link = false;
+    /// By which part its disks are fuller than the median machine's (Placer::lead_of).
+    float disk_lead = 0;
 
     /// Low enough that others should not wait for it, if they have a choice.
     bool is_light() const { return weight < 2 * kSlowWeight; }

@@ -42,6 +42,7 @@ Task<> Checkups::run() {
       peers_.roster().machines() >= kFewestMachines && context_.settings.ledger_folder.empty();
   Decision inherited = can_compare ? slow_machines_.decision() : Decision();
   inherited.clear_filling_workers();
+  inherited.clear_disk_leads();
   inherited.clear_awaited();
   follow(std::move(inherited));
   if (!can_compare) co_return;
@@ -187,16 +188,32 @@ Task<> Checkups::decide(Part& all) {
   *decision.mutable_awaited() = find_awaited(slow_machines_.decision().awaited(), machines,
                                              peers_.roster(), times.period, decision);
   tell_of_long_wait(machines, decision.awaited());
-  std::vector<float> fills;
-  for (const Vitals& machine : all.vitals()) {
-    decision.mutable_filling_workers()->MergeFrom(machine.filling_workers());
+  for (const Vitals& machine : all.vitals())
     decision.set_longest_lag_s(std::max(decision.longest_lag_s(), machine.longest_lag_s()));
-    fills.push_back(machine.disk_fill() / float(machine.workers()));
-  }
-  decision.set_usual_disk_fill(median(std::move(fills)));
+  compare_disks(all, decision);
   all.Clear();
   *all.mutable_decision() = std::move(decision);
   co_return;
+}
+
+void Checkups::compare_disks(const Part& all, Decision& decision) const {
+  std::vector<float> fills;
+  for (const Vitals& machine : all.vitals()) {
+    decision.mutable_filling_workers()->MergeFrom(machine.filling_workers());
+    fills.push_back(machine.disk_fill() / float(machine.workers()));
+  }
+  decision.set_usual_disk_fill(median(fills));
+  if (!questions_.are_disks_equal()) return;
+  const float fill_of_extent =
+      float(kExtentBlocks * store_.block_bytes()) / float(context_.settings.disk_bytes);
+  for (int machine = 0; machine < std::ssize(fills); ++machine) {
+    const float lead = Placer::lead_of(fills[machine] / fill_of_extent,
+                                       decision.usual_disk_fill() / fill_of_extent);
+    if (lead == 0) continue;
+    DiskLead& ahead = *decision.add_disk_leads();
+    ahead.set_worker(raw(peers_.roster().members_on(machine).front().id));
+    ahead.set_lead(lead);
+  }
 }
 
 void Checkups::tell_of_long_wait(const Comparison& machines, const AwaitedList& awaited) {
@@ -221,7 +238,12 @@ void Checkups::tell_of(const wire::Sickness& sickness) {
 
 void Checkups::follow(Decision decision) {
   const Roster& roster = peers_.roster();
-  peers_.set_weights(Weights(by_machine(decision.weights(), roster)));
+  std::vector<Weights::Machine> machines = by_machine(decision.weights(), roster);
+  for (const DiskLead& ahead : decision.disk_leads()) {
+    const WorkerId worker{static_cast<uint16_t>(ahead.worker())};
+    if (roster.contains(worker)) machines[roster.member(worker).machine].disk_lead = ahead.lead();
+  }
+  peers_.set_weights(Weights(std::move(machines)));
   std::set<WorkerId> filling;
   for (const uint32_t worker : decision.filling_workers())
     filling.insert(WorkerId{static_cast<uint16_t>(worker)});

@@ -54,6 +54,7 @@ class Checkups {
   uint64_t network_bytes() const;
 
   Task<> decide(Part& all);
+  void compare_disks(const Part& all, Decision& decision) const;
   void tell_of_long_wait(const Comparison& machines, const AwaitedList& awaited);
   void follow(Decision decision);
   void tell_of(const wire::Sickness& sickness);

@@ -17,6 +17,13 @@ constexpr double kExtraExtents = 4;
 /// usual. One that holds little gets no more than the others: every writer would make up the same
 /// deficit by itself, and the emptiest machine is often the slowest (journal/weights.md).
 constexpr double kMostUsualHolding = 1.1;
+/// Between these leads a disk's share of the drawn backups falls to the least. Another partner
+/// costs nothing, so that begins early (journal/even-disks.md).
+constexpr float kLeastLead = 0.01, kLeadOfLeastShare = 0.025, kLeastShare = 0.05;
+/// From this lead on, it also does without the backups that would save traffic by lying there.
+constexpr float kFarLead = 0.04;
+/// Disks that hold less are compared as if they held this much, since chance decides their fill.
+constexpr float kFewExtents = 400;
 /// A backup goes to a reader's machine only while that holds at most this much more than others.
 constexpr double kReaderSlack = 1.15;
 /// Stripes double in length whenever the store would otherwise have twice this many.
@@ -31,6 +38,11 @@ constexpr size_t kRememberedStripes = 4096;
 
 Placer::Placer(Loop& loop, const Layout& layout, WorkerId self, Limits limits)
     : loop_(loop), layout_(layout), self_(self), limits_(std::move(limits)), choices_(raw(self)) {}
+
+float Placer::lead_of(float extents, float usual_extents) {
+  const float lead = (extents - usual_extents) / std::max(usual_extents, kFewExtents);
+  return lead > kLeastLead ? lead : 0;
+}
 
 bool Placer::is_within_share(int64_t extents) const {
   const double takers =
@@ -79,6 +91,8 @@ bool Placer::is_quick_enough(WorkerId worker) const {
          is_worth_using(machine.weight, scramble(raw(self_)) + raw(worker));
 }
 
+bool Placer::is_far_ahead(WorkerId worker) const { return machine_of(worker).disk_lead > kFarLead; }
+
 bool Placer::takes_copies() const {
   return !layout_.roster().is_leaving(self_) && !crowding(self_) && is_quick_enough(self_);
 }
@@ -111,7 +125,7 @@ Placement Placer::choose(WorkerId preferred, WorkerId reader, ExtentId extent) {
 /// anyway, or if the program has asked for it. Otherwise there would be more pairs of machines
 /// whose simultaneous loss loses data.
 bool Placer::may_back_up(WorkerId owner, bool is_asked) {
-  if (layout_.copies() == 1 || !takes_copies()) return false;
+  if (layout_.copies() == 1 || !takes_copies() || is_far_ahead(self_)) return false;
   if (is_asked) return !layout_.roster().same_rack(owner, self_);
   return shares_data_with(layout_.roster().member(owner).machine);
 }
@@ -195,13 +209,16 @@ double Placer::usual_holding(std::span<const WorkerId> workers) const {
   return static_cast<double>(median(std::move(holdings)));
 }
 
-/// A worker takes a copy that is offered to it with the probability of its weight. The next offer
-/// may go to the same worker, and will if all others are crowded. So a filling disk outranks speed.
+/// A worker takes a copy that is offered to it with the probability of its weight, and less often
+/// if its disk has a lead. The next offer may go to the same worker, and will if all others are
+/// crowded. So a filling disk outranks speed.
 bool Placer::takes_its_turn(WorkerId worker) {
   constexpr uint64_t kLots = 1024;
-  const float weight = machine_of(worker).weight;
-  EA_CHECK(weight >= kLeastWeight);
-  if (weight >= 1 || float(loop_.random() % kLots) < weight * kLots) return true;
+  const Weights::Machine machine = machine_of(worker);
+  EA_CHECK(machine.weight >= kLeastWeight);
+  const float for_disk = (kLeadOfLeastShare - machine.disk_lead) / (kLeadOfLeastShare - kLeastLead);
+  const float share = machine.weight * std::clamp(for_disk, kLeastShare, 1.0F);
+  if (share >= 1 || float(loop_.random() % kLots) < share * kLots) return true;
   passed_over_.move({}, {worker});
   return false;
 }
@@ -248,7 +265,7 @@ WorkerId Placer::backup_near(WorkerId owner, WorkerId reader) {
     backup = members[roster.place_on_machine(owner) % members.size()].id;
   }
   const bool has_room =
-      !is_spared(backup) &&
+      !is_spared(backup) && !is_far_ahead(backup) &&
       static_cast<double>(load(backup)) < usual_load * kReaderSlack + kExtraExtents * weight;
   const bool is_allowed = has_room && (is_partner || (owner == self_ && admit_machine(machine)));
   return is_allowed ? backup : WorkerId::none;

@@ -44,6 +44,11 @@ class Placer {
     return usual_fill > 0 && fill > std::max(kLeastFill, kMostOverUsual * usual_fill);
   }
 
+  /// By which part a disk is fuller than the median one, or 0 if that is by little. Both figures
+  /// are the bytes in use, in whole extents. A disk with a lead gets fewer backups, whatever its
+  /// quota. Fewer than half have one, so no other disk's share can more than double.
+  static float lead_of(float extents, float usual_extents);
+
   /// A worker's backups normally go to the machines that its own machine shares data with anyway.
   /// It may keep backups on at most this many other machines. The limit exists because each of
   /// those adds one more pair of machines that must not be lost at once.
@@ -73,6 +78,7 @@ class Placer {
   Crowding crowding(WorkerId worker) const;
   Weights::Machine machine_of(WorkerId worker) const;
   bool is_quick_enough(WorkerId worker) const;
+  bool is_far_ahead(WorkerId worker) const;
   bool takes_copies() const;
   bool is_spared(WorkerId worker) const;
   bool may_back_up(WorkerId owner, bool is_asked);

@@ -134,6 +134,30 @@ TEST(Weights, ASlowMachineTakesCopiesBeforeAnyDiskIsFull) {
   EXPECT_THAT(passes.script->errors, testing::IsEmpty());
 }
 
+TEST(Weights, ADiskThatFillsAheadGetsFewerBackupsFarBelowItsQuota) {
+  constexpr uint64_t kMachines = 8, kExtentsEach = 200, kMostEach = kExtentsEach * 14 / 10;
+  Scenario scenario{.disk_bytes = 100 * kMostEach * kExtentBytes};
+  scenario.machines.assign(kMachines, 1);
+  const Body write = [](Client& client) -> Task<> {
+    const uint64_t rank = client.rank_info().rank, count = rank == 3 ? kMostEach : kExtentsEach;
+    for (uint64_t extent = rank * kMostEach; extent < rank * kMostEach + count; ++extent) {
+      const Range bytes{extent * kExtentBytes, (extent + 1) * kExtentBytes};
+      co_await client.put(kArray, bytes);
+      co_await sleep(client.loop(), Duration(40s) / count);
+    }
+  };
+  const Body create_empty = [](Client& client) {
+    return create(client, kMachines * kMostEach * kExtentBytes);
+  };
+  Script script(scenario, {create_empty, write, do_nothing, do_nothing, do_nothing});
+  script.run_to_epoch(3);
+  Worker& fullest = *script.machine(3).nodes[0]->process->worker();
+  const auto held = double(fullest.layout().held(fullest.generation_state()->self()));
+  EXPECT_GE(held, kMostEach);
+  EXPECT_LT(held, 1.1 * 2 * (kMostEach + (kMachines - 1) * kExtentsEach) / kMachines);
+  script.finish();
+}
+
 // Each extent is placed while its writer's disk is still quick.
 TEST(Weights, ExtentsLeaveTheirWritersOwnSlowDisk) {
   constexpr uint64_t kExtentsEach = 60;

@@ -2,8 +2,10 @@
 // all to one machine.
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
+#include "base/median.h"
 #include "cluster/ownership/placer.h"
 #include "sim/world.h"
 #include "unit/rpc/large_roster.h"
@@ -157,6 +159,60 @@ TEST_P(Herd, AMachineWhoseWeightComesBackDoesNotCatchUp) {
   }
   most_over_even_ = GetParam() / 100.0;
   EXPECT_NEAR(odd_share([&](WorkerId worker) { return placed.held(worker); }), 1, 0.2);
+}
+
+TEST_P(Herd, TheBackupsOfDisksWithALeadDoNotGoToTheEmptiest) {
+  fill(0);
+  std::vector<Weights::Machine> machines(GetParam());
+  for (const Roster::Member& member : roster_.members())
+    machines[member.machine].disk_lead = raw(member.id) % 11 > 6 ? 0.1 : 0;
+  weights_ = Weights(std::move(machines));
+  limits_.weights = &weights_;
+  const Layout layout(map_, roster_, 2);
+  Tally placed;
+  for (int rank = 0; rank < GetParam(); ++rank) {
+    Placer placer(loop_, layout, at(rank), limits_);
+    for (int extent = 0; extent < 48; ++extent)
+      placed.move({}, {placer.choose({}, {}, ExtentId{extents_++ << 6}).backup});
+  }
+  std::array<double, 11> by_kind{};
+  for (const Roster::Member& member : roster_.members())
+    by_kind[raw(member.id) % 11] += static_cast<double>(placed.held(member.id));
+  EXPECT_NEAR(by_kind[0] / by_kind[3], 1, 0.15);
+  EXPECT_LT(by_kind[9] / by_kind[3], 0.1);
+}
+
+// Each machine writes at a speed of its own, and some of that for other homes, as a thief does.
+// The leads are two rounds old.
+TEST_P(Herd, NoDiskEndsATenthAboveTheMeanWhereSomeMachinesWriteMore) {
+  const Layout layout(map_, roster_, 2);
+  weigh_odd({.weight = 0.4});
+  std::deque<Placer> placers;
+  for (int rank = 0; rank < GetParam(); ++rank)
+    placers.emplace_back(loop_, layout, at(rank), limits_);
+  Tally placed;
+  std::vector<float> held(GetParam());
+  constexpr float kExtentsPerChoice = 8;
+  for (int round = 0; round < 50; ++round) {
+    std::vector<Weights::Machine> machines;
+    const float usual = median(held);
+    for (int rank = 0; rank < GetParam(); ++rank) {
+      machines.push_back(
+          {.weight = weights_[rank].weight, .disk_lead = Placer::lead_of(held[rank], usual)});
+      held[rank] = kExtentsPerChoice * static_cast<float>(placed.held(at(rank)));
+    }
+    weights_ = Weights(std::move(machines));
+    for (int rank = 0; rank < GetParam(); ++rank) {
+      const int count = is_odd(at(rank)) ? 4 : 5 + static_cast<int>(scramble(rank) % 3);
+      for (int choice = 0; choice < count; ++choice) {
+        const WorkerId home = choice == 6 ? at(rank + 1 + round) : WorkerId::none;
+        placed.move({}, placers[rank].choose(home, home == WorkerId::none ? home : at(rank),
+                                             ExtentId{extents_++ << 6}));
+      }
+    }
+  }
+  most_over_even_ = 1.1;
+  odd_share([&](WorkerId worker) { return placed.held(worker); });
 }
 
 TEST_P(Herd, TheReadersOfSlowOwnersSpreadOverTheBackups) {

@@ -422,6 +422,11 @@ void LongLoop::run_item(uint64_t item) {
   const Finally stop_holding([] { Client::hold_contributions_in(nullptr); });
   Client::hold_contributions_in(&held);
   gate_.begin_item(item);
+  const Finally log_time([this, item, began = now()] {
+    if (!is_logged(LogLevel::debug)) return;
+    const auto ms = (now() - began) / std::chrono::milliseconds(1);
+    write_log_line(LogLevel::debug, fmt::format("item {} of '{}', ms: {}", item, name_, ms));
+  });
   try {
     if (has_other_machines_) clocks_.begin_item(Phase::thread_index());
     const Finally stop_clocks(

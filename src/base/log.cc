@@ -10,7 +10,7 @@
 namespace epocharray {
 namespace {
 
-constexpr std::array<std::string_view, 3> kLevelNames = {"info", "warning", "error"};
+constexpr std::array<std::string_view, 4> kLevelNames = {"debug", "info", "warning", "error"};
 
 /// Not by gmtime_r, which takes a lock.
 std::string utc_now() {
@@ -45,9 +45,13 @@ LogLevel level_from_environment() {
 
 }  // namespace
 
-std::optional<std::string> format_log_line(LogLevel level, std::string_view message) {
+bool is_logged(LogLevel level) {
   static const LogLevel kLowest = level_from_environment();
-  if (level < kLowest) return std::nullopt;
+  return level >= kLowest;
+}
+
+std::optional<std::string> format_log_line(LogLevel level, std::string_view message) {
+  if (!is_logged(level)) return std::nullopt;
   return stamped(level, message);
 }
 

@@ -9,10 +9,13 @@ namespace epocharray {
 
 /// EPOCHARRAY_LOG in the environment names the lowest level that is logged. The default is `info`.
 enum class LogLevel {
+  debug,    ///< Where the time of each sync and each item of a long loop went.
   info,     ///< The job runs as it should.
   warning,  ///< Something has failed or is missing, and the job carries on or waits.
   error,    ///< Something has failed that will need an operator.
 };
+
+bool is_logged(LogLevel level);
 
 /// Such as "2026-03-01T12:00:05.042Z epocharray: warning: MESSAGE", without a newline. The time is
 /// UTC, so that the logs of several hosts can be merged. Nothing if that level is not logged.

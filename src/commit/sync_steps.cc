@@ -83,6 +83,7 @@ Task<wire::Changes> SyncSteps::drain(Attempt& attempt, const Layout& layout, Rep
   *mine.mutable_outcome() = std::move(contribution);
   limit_lists(mine);
   mine.set_reporter(raw(peers_.self()));
+  drained_at_ = peers_.loop().now();
   sync_observer_.drained();
   Task<wire::Changes> all = rounds_.exchange<wire::Changes>(
       wire::Round::DRAIN, std::move(mine),

@@ -64,6 +64,8 @@ class SyncSteps {
                          const wire::Changes& changes);
   /// Returns once all workers have prepared, and the root has made the commit in the ledger.
   Task<> commit(uint64_t map_digest);
+  /// When this worker's own writes had reached their replicas, in the last `drain`.
+  Time drained_at() const { return drained_at_; }
   bool awaits_stale_leases() const { return commit_point_.awaits_stale_leases(); }
 
   CommitPoint& commit_point() { return commit_point_; }
@@ -95,6 +97,7 @@ class SyncSteps {
   const bool is_visit_;
   const bool may_skip_repairs_;
   bool gives_up_unavailable_ = false;
+  Time drained_at_{};
   std::function<Task<>()> before_end_;
   CommitPoint commit_point_;
 };

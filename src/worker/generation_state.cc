@@ -4,6 +4,7 @@
 
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
+#include "commit/sync_times.h"
 #include "ledger/record/quorum.h"
 #include "ledger/record/runs.h"
 #include "ledger/record/sick_leave.h"
@@ -361,18 +362,14 @@ void GenerationState::begin_sync(wire::Outcome contribution, Reads reads) {
 }
 
 Task<> GenerationState::sync(wire::Outcome contribution) {
-  auto end_step = [this, began = context_.loop.now()](Counter counter) mutable {
-    const Time now = context_.loop.now();
-    context_.counters.add(counter,
-                          (now - std::exchange(began, now)) / std::chrono::microseconds(1));
-  };
+  SyncTimes times(context_, stamp().epoch, contribution.step());
   if (contribution.step().kind() == wire::Step::LEAVE && context_.settings.leaves_two_copies) {
     if (is_repairing()) context_.log(LogLevel::info, "rebuilding lost copies before the job ends");
     co_await steps_.finish_repairs(repairs_);
   }
   drained_ =
       co_await steps_.drain(*attempt_, *layout_, repairs_, std::move(contribution), reads_in_sync_);
-  end_step(Counter::sync_drain_us);
+  times.end_drain(steps_.drained_at());
   const wire::Changes& changes = *drained_;
   pay_for_metadata(changes.moves().size());
   if (changes.outcome().step().kind() == wire::Step::LEAVE) {
@@ -383,18 +380,18 @@ Task<> GenerationState::sync(wire::Outcome contribution) {
   checking.spawn(lease_.check_reach_of_ledger());
   const uint64_t map_digest = co_await steps_.prepare(*attempt_, *layout_, repairs_, changes);
   co_await checking.wait();
-  end_step(Counter::sync_prepare_us);
+  times.end_prepare();
   co_await checkpointer_.before_commit(changes);
   co_await steps_.commit(map_digest);
   confirmation_.pass_on_commit();
-  end_step(Counter::sync_commit_us);
+  times.end_commit();
   // The layout then stays in use. If it names extents that are gone, a view change must renew it.
   const bool is_layout_stale =
       changes.skips_repairs() && has_edit(changes.outcome().step(), wire::Edit::DROP);
   apply_commit(changes, map_digest);
   drained_.reset();
   co_await confirmation_.confirm();
-  end_step(Counter::sync_confirm_us);
+  times.end_confirmation();
   durable_state_.note_confirmed();
   checkpointer_.after_confirmation();
   recall_sick_if_data_outgrow_disk();

@@ -1,13 +1,15 @@
 """bench/timeline: the record of a running job, and the tables of where its time went."""
 
 import csv
+import re
 import runpy
 import subprocess
 import sys
 
-from harness import ROOT
+from harness import EPOCHARRAY, ROOT
 
 RECORD, TABLE = ROOT / "bench/timeline/record.py", ROOT / "bench/timeline/table.py"
+SYNCS = ROOT / "bench/timeline/syncs.py"
 
 
 def rows_of_tables(*files):
@@ -80,3 +82,17 @@ def test_a_real_job_is_recorded(start, folder):
         recorder.kill()
     machines = {row[1] for row in rows_of_tables(folder / "host.csv")}
     assert {"machine-0", "machine-1"} <= machines
+
+
+def test_the_debug_log_gives_a_row_for_each_sync(start, folder):
+    shape = ("--workers", 2, "--machines", 2, "--threads", 1, "--cache", "16MiB")
+    job = ("--", EPOCHARRAY, "bench", "job", "--points", 50000, "--steps", 0)
+    run = start("run", *shape, *job, env={"EPOCHARRAY_LOG": "debug"})
+    run.succeeds()
+    (folder / "log").write_text(run.stderr)
+    text = subprocess.check_output([sys.executable, SYNCS, folder / "log"], text=True)
+    rows = [line.strip("| ").split(" | ") for line in text.splitlines()[2:]]
+    assert [int(row[0]) for row in rows] == list(range(len(rows)))
+    runs = sum(int(row[3].split(";")[0]) for row in rows if row[1].startswith("load") and row[3])
+    assert runs == len(re.findall(r"item \d+ of 'load", run.stderr)) > 0
+    assert all("(machine-" in row[6] for row in rows)

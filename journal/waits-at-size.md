@@ -7,3 +7,36 @@
 On one host a short phase takes 20 to 150 ms, with no step standing out, since its network and its one disk are equally quick for all. On separate, busy machines: is a short phase slow in its body, its drain,
 its prepare or its rounds, and is it the same machines each time? And what do the last items and the last drains of a loop wait for? With `EPOCHARRAY_LOG=debug` each worker now logs those times, and `bench/timeline/syncs.py` makes a table of them.
 Sets of 8 have had no tails, so this takes 100, with the full share each, as far as the end of the first step.
+
+## What they showed
+
+At 075644ba with [even-disks.md](even-disks.md): 11.33 billion points, two threads and 4 GB on each machine, one run. The load took 73 s, the sort 70 and the first step 125.
+
+| | Seconds | Of that |
+|---|---|---|
+| Ten phases before the load | 3.6 | Their bodies 2.5. The three that only drop an array: 0.06 each. |
+| Five between the load and the sort | 1.9 | Counting the buckets 0.9 |
+| Five after the sort | 1.4 | |
+| The load's first save, after 5 s | 3.7 idle | Most threads had paused at 5.3 s. The last item ended at 7.7 s, and the last drain a second later. |
+| The sort's only save | about 9 of slow work | An item that had written was handed back at 54.6 s, and asked for a save. Getting ready took until 63.7 s. That item then took 0.45 s, on the same machine. |
+| The first step's eight saves | 0.3 to 1 each, but 3 for the last | That one came when only 157 of 5,700 items were left. Stolen items hold the gate longer than those by which its cost was judged. |
+| The tails: load; sort; step | 2.5; 7; 9 | A stolen item takes twice as long as another: 3.7 s for 1.8 in the sort, and 6.2 for 3.6 in the step. The step's last one took 9.6 s, behind a link that had just become slow. |
+| Idle cores while the work flowed | | 17%, 16% and 9%. A tenth of the machines had under 7% left, and the others waited for those to take their writes. |
+
+**No short phase waited for a disk.** The longest prepare of 100 machines took 10 to 80 ms, also right after the load, and the usual one under 5. A sync with nothing in it took 60 to 110 ms.
+The slow ones were slow in their bodies, and the same starved machine was last in half of them.
+
+`bench sync` took 100 ms on those machines, and 323 for the slowest 1%. The writer's first contact with an arbiter took 21 ms, the rest of the drain 20, the wait for the last prepare and its round 35, and the ledger 10.
+The usual prepare took 1.2 ms. The last one was nearly always on one of three machines, which were also the last to hear of a commit, so their processors are the likely cause and not their disks.
+
+**What only 400 have.** The load's runs have a part for each machine, so its commit lists 2.1 million extents there, and 0.34 million among 100. Built and timed alone, those lists take 14.4 MB.
+The root and each of its children send them to 20 machines in turn, which is about 4 s at 150 MB/s. Merging them takes the root 1.1 s, mostly while it waits anyway, and applying them takes each worker 0.4 s.
+With more than 256 of these VMs, a packet to a peer that has been silent for half a minute can also take seconds. That may be why phases that meet new peers took four times as long among 400.
+
+## Not done
+
+| | Would save | Why not |
+|---|---|---|
+| Merging the phases that only drop or create an array into their neighbours | 5 of 27 short syncs, of 0.06 s each among 100 and about 0.2 among 400 | A replay goes by the phases' names, so no large run that an earlier release has stopped could be resumed. |
+| No wait for the prepare of a worker whose blocks don't change | At most 25 ms of 100 | An opening relies on every member's prepare record to find a commit, and a disk without one counts as behind. The gain would not reach the mark, and no short phase of the job waited for it. |
+| Smaller buckets, or shorter last runs | Half of the tails | Other buckets give other bits. Each further run adds 400 extents to the load's commit, and a piece to every bucket. |

@@ -18,11 +18,13 @@ TEST(WriteNotifier, ACallThatHangsHoldsUpNoOther) {
   std::future_status wait_of_first{};
   std::optional<WriteNotifier> notifier;
   try {
-    notifier.emplace([&](WriteNotifier::Inode, const std::string& name) {
-      if (name != "first") return;
-      first_hangs.set_value();
-      wait_of_first = second_is_done.get_future().wait_for(30s);
-    });
+    notifier.emplace(
+        [&](WriteNotifier::Inode, const std::string& name) {
+          if (name != "first") return;
+          first_hangs.set_value();
+          wait_of_first = second_is_done.get_future().wait_for(30s);
+        },
+        [](WriteNotifier::Inode) {});
   } catch (const std::system_error& error) {
     GTEST_SKIP() << error.what();
   }

@@ -125,8 +125,13 @@ void add_checkpoint_options(CLI::App& app, CheckpointSettings& checkpoint) {
                  "and give up what only its store has")
       ->check(CLI::PositiveNumber.description(""))
       ->type_name("N");
-  for (const char* name :
-       {"--checkpoint-every", "--keep-checkpoints", "--blocking-checkpoints", "--abandon-store"}) {
+  // This lets a run of days outlast two machines that are lost at once. It is off because it gives
+  // up saved epochs, which those machines might yet bring back (journal/going-back.md).
+  app.add_flag("--may-go-back", checkpoint.may_go_back,
+               "If both copies of something stay lost for --unavailable-timeout, give up the "
+               "epochs since the last checkpoint, and go on from there");
+  for (const char* name : {"--checkpoint-every", "--keep-checkpoints", "--blocking-checkpoints",
+                           "--abandon-store", "--may-go-back"}) {
     app.get_option(name)->needs(folder);
   }
   app.add_option("--from", checkpoint.from, "Start a new store as this checkpoint")

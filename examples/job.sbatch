@@ -123,6 +123,10 @@ requeue_at_time_limit() {
 }
 trap requeue_at_time_limit EXIT
 
+# Uncomment this to outlast two nodes that fail at once. The job then gives up what it has saved
+# since its last checkpoint, and goes on from there on the nodes that are left.
+# options+=(--may-go-back)
+
 # The run has a name, so the same command begins it and goes on with it.
 status=0
 on_each_node --output "$logs/%N.log" \

@@ -4,7 +4,7 @@
 #include "base/set_aside.h"
 #include "commands.h"
 #include "epocharray/errors.hpp"
-#include "launcher/hosts/superseded_disks.h"
+#include "launcher/superseded_disks.h"
 #include "monitoring/display/units.h"
 
 namespace epocharray::cli {

@@ -198,6 +198,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
       const EmptyFile made = create_durably(path_with(name_, tag), name_, create, written);
       phase.reduce(kChecksum, Reduce::sum, written.sums());
       phase.gather("tag", 0, tag);
+      phase.max("epoch", static_cast<std::int64_t>(job_.epoch()));
       phase.max("bytes", static_cast<std::int64_t>(File(path_with(name_, tag), O_RDONLY).size()));
       phase.gather_bytes("places", 0, std::as_bytes(std::span(made.places)));
       phase.gather_bytes("leftovers", 0, std::as_bytes(std::span(leftovers)));
@@ -207,6 +208,7 @@ PartialFile::PartialFile(Job& job, std::string name, const Create& create, Need 
   if (is_given_up_) return;
   const Tag chosen = results.gathered<Tag>("tag").front();
   tag_ = chosen;
+  begun_in_epoch_ = results.integer("epoch");
   path_ = path_with(name_, chosen);
   places_ = results.gathered<Placement>("places");
   if (const auto sums = results.integers(kChecksum); !sums.empty()) {
@@ -420,8 +422,12 @@ void PartialFile::publish() const {
 
 detail::Output PartialFile::output() const {
   // A simulation's last output may give way to another at a resume, but its snapshots stay.
-  return {name_, path_of_output(name_), contents_.bytes, contents_.checksum(),
-          /*is_checked=*/need_ != Need::replaceable || before_naming_};
+  return {name_,
+          path_of_output(name_),
+          contents_.bytes,
+          contents_.checksum(),
+          /*is_checked=*/need_ != Need::replaceable || before_naming_,
+          begun_in_epoch_};
 }
 
 Results PartialFile::take_the_name() const {

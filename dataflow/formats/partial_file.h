@@ -125,6 +125,7 @@ class PartialFile {
   Need need_;
   BeforeNaming before_naming_;
   std::uint64_t tag_ = 0;
+  std::uint64_t begun_in_epoch_ = 0;
   mutable std::string path_;
   mutable std::string spare_path_;  // Of a file that was copied, or of a copy that was given up.
   std::vector<Placement> places_;

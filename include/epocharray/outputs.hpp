@@ -13,7 +13,8 @@ struct Output {
   std::string path;  ///< The same for every spelling of that.
   std::uint64_t bytes = 0;
   std::uint64_t checksum = 0;
-  bool is_checked = true;  ///< If not, a resume only knows that the run wrote it.
+  bool is_checked = true;            ///< If not, a resume only knows that the run wrote it.
+  std::uint64_t begun_in_epoch = 0;  ///< 0 if that is unknown.
 };
 
 /// For one worker in a phase. Runs `give_name`, and returns its result. If that is true, the output

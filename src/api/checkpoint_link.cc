@@ -1,8 +1,10 @@
 #include "api/checkpoint_link.h"
 
+#include <fmt/format.h>
 #include <boost/asio/post.hpp>
 #include <csignal>
 
+#include "base/set_aside.h"
 #include "checkpoint/format/location.h"
 #include "launcher/link/checkpoint_requests.h"
 #include "launcher/link/launcher_link.h"
@@ -54,7 +56,34 @@ checkpoint::Seams CheckpointLink::seams() {
           .tell = tell,
           .unix_seconds = [] { return std::time(nullptr); },
           .folder_at = std::bind_front(&CheckpointLink::folder_at, this),
-          .allocation = slurm_allocation()};
+          .allocation = slurm_allocation(),
+          .lacks_room_beside_given_up = std::bind_front(&CheckpointLink::lacks_room, this),
+          .free_given_up = std::bind_front(&CheckpointLink::free_given_up, this)};
+}
+
+Task<bool> CheckpointLink::lacks_room(uint64_t run) {
+  const auto lacks = std::make_shared<bool>();
+  Task<> looking = run_blocking([lacks, run, folder = settings_.data_folder] {
+    *lacks = lacks_room_beside_given_up(folder, run);
+  });
+  co_await looking;
+  co_return *lacks;
+}
+
+Task<> CheckpointLink::free_given_up(uint64_t run) {
+  return run_blocking([run, folder = settings_.data_folder] {
+    for (const SetAsideFolder& each : find_given_up(folder, run)) {
+      std::string outcome = "is freed";
+      try {
+        discard(each);
+      } catch (const std::system_error& error) {
+        outcome = fmt::format("would be freed, but: {}", error.what());
+      }
+      write_log_line(LogLevel::warning,
+                     fmt::format("room is short, and the whole checkpoint is sound. So {} {}",
+                                 each.path, outcome));
+    }
+  });
 }
 
 void CheckpointLink::pass_requests_to(checkpoint::Schedule& schedule) {

@@ -22,6 +22,8 @@ class CheckpointLink {
 
  private:
   std::unique_ptr<SharedFolder> folder_at(const std::string& path);
+  Task<bool> lacks_room(uint64_t run);
+  Task<> free_given_up(uint64_t run);
   Task<> run_blocking(std::function<void()> call);
 
   RealLoop& loop_;

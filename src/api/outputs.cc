@@ -1,19 +1,17 @@
 #include "api/outputs.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
 
 #include "api/client.h"
 #include "api/process_end.h"
-#include "base/files.h"
 #include "base/log.h"
 #include "base/outputs.h"
 #include "checkpoint/format/location.h"
 #include "launcher/link/file_states.h"
+#include "launcher/link/named_outputs.h"
 
 namespace epocharray::detail {
 namespace {
@@ -52,18 +50,24 @@ wire::Parameter Outputs::parameter_for(const Output& output) {
 
 void Outputs::log_replacement(const Output& output, uint64_t epoch) const try {
   if (checkpoints_.folder.empty()) return;
-  const fs::path path = log_in(checkpoints_.folder, run_);
-  make_private_folder(path.parent_path());
-  const Descriptor log(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   // The line break comes first, since a crash may have cut the line before short.
-  const std::string line = fmt::format("\n{} {} {} {}", digest_of_text(output.path), epoch,
-                                       output.bytes, output.checksum);
-  if (!log || !write_all(log.get(), line) || fdatasync(log.get()) != 0) throw_errno("write", path);
-  sync_folder(path.parent_path());
+  append_to_log(log_in(checkpoints_.folder, run_),
+                fmt::format("\n{} {} {} {}", digest_of_text(output.path), epoch, output.bytes,
+                            output.checksum));
 } catch (const std::system_error& error) {
   write_log_line(LogLevel::warning,
                  fmt::format("a resume from the last checkpoint may refuse {}: {}", output.name,
                              error.what()));
+}
+
+void Outputs::log_naming(const Output& output, uint64_t epoch) const try {
+  if (!checkpoints_.may_go_back) return;
+  epocharray::log_naming(checkpoints_.folder, run_,
+                         {output.path, output.bytes, output.begun_in_epoch, epoch});
+} catch (const std::system_error& error) {
+  write_log_line(LogLevel::warning,
+                 fmt::format("if the job goes back to a checkpoint, {} is not moved aside: {}",
+                             output.name, error.what()));
 }
 
 void Outputs::recall(const Metadata& metadata) {
@@ -129,6 +133,7 @@ bool Client::publish_output(const Output& output, const std::function<bool()>& g
            nullptr;
   });
   if (replaces) outputs_.log_replacement(output, raw(epoch()));
+  outputs_.log_naming(output, raw(epoch()));
   if (!give_name()) return false;
   const wire::Parameter parameter = Outputs::parameter_for(output);
   contribute({}, [&](Contribution& contribution) { contribution.set(parameter); });

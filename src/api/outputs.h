@@ -32,6 +32,7 @@ class Outputs {
   void check(int rank, int size, const std::function<bool(const std::string&)>& covers);
 
   void log_replacement(const Output& output, uint64_t epoch) const;
+  void log_naming(const Output& output, uint64_t epoch) const;
   static std::string parameter_name(const Output& output);
   /// For a file that has just got its name.
   static wire::Parameter parameter_for(const Output& output);

@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 /// A folder that is being filled file by file has this name until it is whole.
 constexpr const char* kUnfinishedName = "moving";
+constexpr const char* kGivenUpPrefix = "given-up-by-run-";
 
 /// Other processes may move or remove folders meanwhile, so this never throws for one that is gone.
 std::vector<fs::path> entries_of(const fs::path& folder, std::string_view prefix = "") {
@@ -60,6 +61,32 @@ fs::path home_of(const fs::path& data_folder) {
 dev_t device_of(const fs::path& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? status.st_dev : 0;
+}
+
+std::vector<SetAsideFolder> set_aside_by(const fs::path& data_folder) {
+  std::vector<SetAsideFolder> found;
+  add_set_aside(home_of(data_folder), found);
+  std::erase_if(found, [&](const SetAsideFolder& each) {
+    return fs::path(each.path).filename() != data_folder.filename();
+  });
+  return found;
+}
+
+/// How many bytes the disk lacks, if this worker is to write `more_bytes`, and so is each other
+/// worker on that disk whose folder is in one of `parts`.
+uint64_t lacking_bytes(const fs::path& data_folder, uint64_t more_bytes,
+                       const std::vector<fs::path>& parts) {
+  const fs::path home = home_of(data_folder);
+  uint64_t workers = 1;
+  for (const fs::path& each : parts) {
+    for (const fs::path& other : entries_of(each, "worker-"))
+      workers += other != data_folder && device_of(other) == device_of(home);
+  }
+  const Descriptor opened(open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(opened.get());
+  if (!space) return 0;
+  const uint64_t need_bytes = space->headroom_bytes + more_bytes * workers;
+  return need_bytes - std::min(need_bytes, space->available_bytes);
 }
 
 }  // namespace
@@ -121,32 +148,47 @@ void discard(const SetAsideFolder& folder) {
   fs::remove(fs::path(folder.path).parent_path(), not_empty);
 }
 
+void mark_given_up(const fs::path& old_folder, uint64_t run) {
+  write_file(old_folder / fmt::format("{}{}", kGivenUpPrefix, run), "", Durability::synced);
+  sync_folder(old_folder);
+}
+
+std::vector<SetAsideFolder> find_given_up(const fs::path& data_folder, uint64_t run) {
+  std::vector<SetAsideFolder> found = set_aside_by(data_folder);
+  std::erase_if(found, [&](const SetAsideFolder& each) {
+    std::error_code gone;
+    return !fs::exists(fmt::format("{}/{}{}", each.path, kGivenUpPrefix, run), gone);
+  });
+  return found;
+}
+
+bool lacks_room_beside_given_up(const fs::path& data_folder, uint64_t run) {
+  const std::vector<SetAsideFolder> found = find_given_up(data_folder, run);
+  if (found.empty()) return false;
+  const uint64_t old_bytes = std::ranges::max(found, {}, &SetAsideFolder::bytes).bytes;
+  const uint64_t bytes = allocated_bytes_in(data_folder);
+  std::vector<fs::path> parts{data_folder.parent_path()};
+  if (parts[0].filename().string().starts_with("machine-"))  // Pretend machines share a disk.
+    parts = entries_of(parts[0].parent_path(), "machine-");
+  return lacking_bytes(data_folder, std::max(old_bytes * 3 / 2, 2 * bytes) - bytes, parts) > 0;
+}
+
 std::string why_no_room_to_refill(const fs::path& data_folder) {
   if (allocated_bytes_in(data_folder) > 0) return "";
-  const fs::path home = home_of(data_folder);
-  std::vector<SetAsideFolder> kept;
-  add_set_aside(home, kept);
-  std::erase_if(kept, [&](const SetAsideFolder& each) {
-    return fs::path(each.path).filename() != data_folder.filename();
-  });
+  std::vector<SetAsideFolder> kept = set_aside_by(data_folder);
+  std::erase_if(kept,
+                [](const auto& each) { return !entries_of(each.path, kGivenUpPrefix).empty(); });
   if (kept.empty()) return "";
-
-  // The disk's other workers most likely come back with this one, and need as much each.
-  std::vector<fs::path> others = entries_of(data_folder.parent_path(), "worker-");
-  std::erase_if(others, [&](const fs::path& other) {
-    return other == data_folder || device_of(other) != device_of(home);
-  });
   const SetAsideFolder& largest = *std::ranges::max_element(kept, {}, &SetAsideFolder::bytes);
-  const uint64_t need_bytes = largest.bytes * (others.size() + 1);
-  const Descriptor opened(open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const std::optional<FreeSpace> space = free_space_at(opened.get());
-  if (!space || space->available_bytes >= space->headroom_bytes + need_bytes) return "";
+  // The machine's other workers most likely come back with this one.
+  const uint64_t lack_bytes =
+      lacking_bytes(data_folder, largest.bytes, {data_folder.parent_path()});
+  if (lack_bytes == 0) return "";
   return fmt::format(
       "there is no room to refill {} beside its old folder, which is kept in {}. That takes {} "
       "more free bytes, so this worker stays out. Make room, or free the old folder with "
       "`epocharray discard --dir DIR` on this host",
-      data_folder.string(), largest.path,
-      space->headroom_bytes + need_bytes - space->available_bytes);
+      data_folder.string(), largest.path, lack_bytes);
 }
 
 }  // namespace epocharray

@@ -35,8 +35,17 @@ std::vector<SetAsideFolder> find_set_aside(const std::filesystem::path& folder);
 /// Durably removes one. An interruption leaves no part of it under its name.
 void discard(const SetAsideFolder& folder);
 
+/// Notes that the folder is of a store which `run` has given up for a checkpoint.
+void mark_given_up(const std::filesystem::path& old_folder, uint64_t run);
+/// A worker's folders that are marked so.
+std::vector<SetAsideFolder> find_given_up(const std::filesystem::path& data_folder, uint64_t run);
+/// Whether it has some, and its disk is short of room beside them: if its new store can't grow to
+/// one and a half times their size, or can't be rewritten in one epoch.
+bool lacks_room_beside_given_up(const std::filesystem::path& data_folder, uint64_t run);
+
 /// Why an empty worker must stay out of its job: a refill beside the folder that it has set aside
-/// would fill the disk, and so end the job on all hosts. Empty if it may join.
+/// would fill the disk, and so end the job on all hosts. Empty if it may join. A folder that is
+/// given up does not count, since the job frees it.
 std::string why_no_room_to_refill(const std::filesystem::path& data_folder);
 
 }  // namespace epocharray

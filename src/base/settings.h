@@ -112,6 +112,11 @@ struct CheckpointSettings {
   bool leaves_folder = false;
   /// --abandon-store: the head whose job the operator knows to be dead, or 0.
   uint64_t abandoned_head = 0;
+  /// --may-go-back: a job that has lost both copies of something goes on from its last checkpoint.
+  bool may_go_back = false;
+  /// Once it has: the run that this launcher's workers were in, and how many workers the job had.
+  uint64_t run_going_back = 0;
+  uint32_t surviving_workers = 0;
   /// From the end of one checkpoint to the start of the next.
   std::chrono::milliseconds interval = std::chrono::minutes(30);
   uint32_t keep = 2;

@@ -5,7 +5,7 @@ ea_library(checkpoint_format
 ea_protobuf(ea_checkpoint_format format/checkpoint.proto)
 
 ea_library(checkpoint
-  SOURCES changed_extents.cc checkpointer.cc choice.cc head_keeper.cc member.cc
+  SOURCES changed_extents.cc checkpointer.cc choice.cc going_back.cc head_keeper.cc member.cc
           part_writer.cc restorer.cc schedule.cc shared_files.cc
   DEPENDS ea_checkpoint_format ea_membership)
 ea_protobuf(ea_checkpoint rounds.proto)

@@ -18,7 +18,14 @@ bool goes_on(const Settings& settings) {
   return asks_to_resume(settings.start) || !settings.command.name.empty();
 }
 
+/// Whether this very job was running `run` on a store that it has given up. Its inputs are then
+/// the run's, whichever options it was started with.
+bool is_going_back(const Settings& settings, const wire::Run& run) {
+  return run.id() != 0 && run.id() == settings.checkpoint.run_going_back;
+}
+
 bool resumes(const Settings& settings, const wire::Run& run) {
+  if (is_going_back(settings, run)) return true;
   const std::string& name = settings.command.name;
   if (name == run.command().name()) return asks_to_resume(settings.start);
   const bool is_other_run = !name.empty() && !run.command().name().empty();
@@ -27,7 +34,7 @@ bool resumes(const Settings& settings, const wire::Run& run) {
 
 /// Otherwise the job goes on with that run, or is one of its earlier ones, or is refused.
 bool begins_run(const Settings& settings, const wire::Run& run) {
-  if (!asks_to_resume(settings.start)) return true;
+  if (!asks_to_resume(settings.start)) return !is_going_back(settings, run);
   return !resumes(settings, run) &&
          look_up_run(run, purpose_of(settings).command()).standing == NamedRun::is_new;
 }
@@ -36,7 +43,7 @@ bool begins_run(const Settings& settings, const wire::Run& run) {
 void check_may_follow(const wire::Run& run, const Settings& settings) {
   wire::LedgerRecord record;
   *record.mutable_saved_run() = run;
-  if (has_nothing_to_do(record, settings)) return;
+  if (is_going_back(settings, run) || has_nothing_to_do(record, settings)) return;
   std::string why = why_refused(record, settings);
   if (why.empty()) why = why_not_taken_up(record, {}, settings);
   *record.mutable_purpose() = purpose_of(settings);
@@ -84,7 +91,7 @@ Task<> check_names_one_run(SharedFolder& folder, const Manifest& last) {
 
 /// Whether the job has said what it means to do with the run of a checkpoint that is ahead.
 bool asks_for_checkpoint(const Settings& settings, const Manifest& checkpoint) {
-  if (settings.start == Start::visit) return true;
+  if (settings.start == Start::visit || is_going_back(settings, run_of(checkpoint))) return true;
   if (settings.ask_after_epoch == UINT64_MAX) return goes_on(settings) || has_start_over(settings);
   return checkpoint.commit().epoch() <= settings.ask_after_epoch;
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "checkpoint/choice.h"
+#include "checkpoint/going_back.h"
 #include "ledger/record/runs.h"
 #include "rpc/cause.h"
 
@@ -77,6 +78,7 @@ Task<Part> HeadKeeper::take(const wire::LedgerRecord& record) {
   do {
     Part mine;
     mine.set_stops(member_.schedule.has_stopped());
+    mine.set_run_going_back(member_.context.settings.checkpoint.run_going_back);
     Task<Part> first = member_.exchange(mine, consulting);
     plan = co_await first;
     if (plan.stops()) {
@@ -92,7 +94,7 @@ Task<Part> HeadKeeper::take(const wire::LedgerRecord& record) {
   wire::LedgerRecord changed = record;
   changed.set_checkpoint_folder(outcome.folder());
   co_await member_.state.copy_ledger(changed);
-  Task<Part> third = member_.exchange({}, [](Part&) -> Task<> { co_return; });
+  Task<Part> third = member_.meet();
   co_await third;
   co_return plan;
 }
@@ -100,11 +102,16 @@ Task<Part> HeadKeeper::take(const wire::LedgerRecord& record) {
 Task<> HeadKeeper::consult(Part& plan) {
   if (plan.stops()) co_return;
   claims_.clear();
+  // The root's own launcher may have been started since the job went back.
+  member_.context.settings.checkpoint.run_going_back = plan.run_going_back();
   folder_to_record_ = member_.ledger.record().checkpoint_folder();
   SharedFolder* const given = member_.schedule.seams().folder;
   const bool is_recorded = given != nullptr && path_to_record(*given) == folder_to_record_;
   Head head;
   if (given != nullptr) head = co_await read_last_head(*given);
+  if (member_.context.settings.checkpoint.may_go_back &&
+      head.has_given_up(member_.ledger.record().store()))
+    co_await wait_for_launcher(member_);
   if (is_recorded && head.number == 0) throw UsageError(why_folder_is_gone(folder_to_record_));
   // As with `epocharray checkpoint`, the store stays with the folder that it has.
   const bool is_backup = member_.context.settings.start == Start::visit && head.number == 0;

@@ -10,6 +10,7 @@ void merge(Part& into, const Part& other) {
   into.set_is_due(into.is_due() || other.is_due());
   into.set_stops(into.stops() || other.stops());
   into.set_is_kept(into.is_kept() || other.is_kept());
+  into.set_run_going_back(std::max(into.run_going_back(), other.run_going_back()));
   into.set_is_reading(into.is_reading() || other.is_reading());
   into.mutable_damaged_files()->MergeFrom(other.damaged_files());
   for (const uint64_t request : other.requests()) {
@@ -24,6 +25,11 @@ void merge(Part& into, const Part& other) {
 
 Task<Part> Member::exchange(Part mine, const Decide& decide) {
   return rounds.exchange<Part>(wire::Round::CHECKPOINT, std::move(mine), merge, decide);
+}
+
+Task<Part> Member::meet(Part mine) {
+  static const Decide kNothing = [](Part&) -> Task<> { co_return; };
+  return exchange(std::move(mine), kNothing);
 }
 
 Manifest Member::last_commit() const {

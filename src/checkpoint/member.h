@@ -15,6 +15,8 @@ struct Member {
   bool is_root() const { return !rounds.parent(); }
   /// As Rounds::exchange.
   Task<Part> exchange(Part mine, const Decide& decide);
+  /// A round in which the root decides nothing.
+  Task<Part> meet(Part mine = Part::default_instance());
   /// As `name_commit`.
   Manifest last_commit() const;
 

@@ -6,6 +6,7 @@
 
 #include "base/run_list.h"
 #include "checkpoint/format/manifest.h"
+#include "checkpoint/going_back.h"
 #include "ledger/record/runs.h"
 #include "ledger/record/transitions.h"
 #include "storage/codec/encoded_block.h"
@@ -84,11 +85,13 @@ Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Room&
   const Part plan = co_await heads_.take(record);
   if (!plan.has_manifest()) co_return;
 
+  if (!plan.is_from_source())
+    co_await unavailable_on_error(make_room_to_restore(member_, plan.manifest()));
   member_.schedule.restoring = Epoch{plan.manifest().commit().epoch()};
   member_.schedule.changed.reset();
   map_ = place(plan.manifest(), member_.peers.roster(), record.copies(), room);
   co_await unavailable_on_error(copy_owned(plan));
-  Task<Part> staged = member_.exchange({}, [](Part&) -> Task<> { co_return; });
+  Task<Part> staged = member_.meet();
   co_await staged;
   co_await prepare(plan);
   Task<Part> committing = member_.exchange({}, [&](Part&) {

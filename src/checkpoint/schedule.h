@@ -21,6 +21,9 @@ struct Seams {
   std::function<std::unique_ptr<SharedFolder>(const std::string& path)> folder_at;
   /// As in Head.
   std::string allocation;
+  /// As in base/set_aside.h, for this worker's part of the stores that `run` has given up.
+  std::function<Task<bool>(uint64_t run)> lacks_room_beside_given_up;
+  std::function<Task<>(uint64_t run)> free_given_up;
 };
 
 /// Says when this worker wants a checkpoint. The job takes one when any worker does.
@@ -52,6 +55,8 @@ class Schedule {
   bool has_chosen = false;
   /// The epoch of the checkpoint that it has tried to restore.
   std::optional<Epoch> restoring;
+  /// Since when the job has lacked data, with no generation in between that could work.
+  std::optional<Time> blocked_since;
 
  private:
   Context& context_;

@@ -53,8 +53,8 @@ Task<> check_own_share(Member& member, const Part& plan, Part& found) {
     try {
       co_await check_file(member, file, extents);
     } catch (const DataUnavailable& error) {
-      member.context.log(LogLevel::warning,
-                         fmt::format("{}. A new checkpoint writes its data again", error.what()));
+      const char* const remedy = plan.is_due() ? ". A new checkpoint writes its data again" : "";
+      member.context.log(LogLevel::warning, fmt::format("{}{}", error.what(), remedy));
       found.add_damaged_files(data_file_name(file.name()));
     }
   }

@@ -13,6 +13,7 @@
 #include "launcher/lost_ledger.h"
 #include "launcher/older_store.h"
 #include "launcher/process.h"
+#include "launcher/superseded_disks.h"
 #include "monitoring/display/console.h"
 
 namespace epocharray {
@@ -43,11 +44,22 @@ void announce_resources(const std::vector<Settings>& workers, const StoreFolder&
                   each.expected_machines > 1 ? "two copies" : "one copy", folder.path().string()));
 }
 
+constexpr Duration kWayBackPeriod = 250ms;
+
+/// For a store whose last launcher has ended on its way back to a checkpoint.
+void finish_going_back(const std::vector<Settings>& workers) {
+  const DiskStanding standing = standing_of(workers);
+  if (!standing.is_given_up) return;
+  if (!standing.going_back.survivors.empty()) erase_folder(workers.front().ledger_folder);
+  leave_given_up_store(workers);
+}
+
 /// The part that lives on the loop.
 struct Running {
   Running(RealLoop& loop, const JobOptions& options, const StoreFolder& folder,
           std::vector<Settings> workers, std::promise<Outcome>& outcome)
-      : ledger_watch(workers.front().ledger_folder),
+      : first_worker(workers.front()),
+        ledger_watch(first_worker.ledger_folder),
         supervisor(loop, options, folder.path(), std::move(workers)),
         signals(loop, [this](int number) { supervisor.stop(number); }) {
     supervisor.watch_folder([this, &folder] {
@@ -55,6 +67,26 @@ struct Running {
       folder.restore_own_files();
     });
     scope.spawn(run(folder, outcome));
+    if (first_worker.checkpoint.may_go_back) scope.spawn(go_back_when_told(loop));
+  }
+  /// The ledger goes before the disks, which tell a later launcher what is left to do. It can be
+  /// rebuilt from them.
+  Task<> go_back_when_told(RealLoop& loop) try {
+    for (uint64_t heeded = 0; !supervisor.job_is_over();) {
+      co_await sleep(loop, kWayBackPeriod);
+      if (supervisor.is_in_working_generation()) continue;
+      const std::optional<checkpoint::Head> head = supervisor.look_at_head();
+      if (!head || !head->is_going_back() || head->launch != first_worker.launch ||
+          std::exchange(heeded, head->number) == head->number)
+        continue;
+      co_await supervisor.suspend();
+      erase_folder(first_worker.ledger_folder);
+      ledger_watch = LedgerWatch(first_worker.ledger_folder);
+      supervisor.go_back();
+      supervisor.resume();
+    }
+  } catch (const std::runtime_error& error) {
+    supervisor.give_up(error.what());
   }
   Task<> run(const StoreFolder& folder, std::promise<Outcome>& promise) {
     const Outcome outcome = co_await supervisor.run();
@@ -62,6 +94,7 @@ struct Running {
     promise.set_value(outcome);
   }
 
+  const Settings first_worker;
   LedgerWatch ledger_watch;
   Supervisor supervisor;
   StopSignals signals;
@@ -88,6 +121,7 @@ LocalCluster::LocalCluster(const JobOptions& options) {
   noting_refusal(options, state_->folder.path(), [&] {
     std::vector<Settings> workers = lay_out_workers(state_->folder, options);
     check_older_store(state_->folder.path(), workers);
+    if (options.worker.checkpoint.may_go_back) finish_going_back(workers);
     prepare_local_ledger(options, workers);
     if (!options.folder.empty()) note_start(state_->folder.path(), options.program, workers);
     if (!options.quiet) announce_shape(workers, state_->folder);

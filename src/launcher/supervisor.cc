@@ -300,6 +300,23 @@ void Supervisor::resume() {
   changed_.notify_all();
 }
 
+std::optional<checkpoint::Head> Supervisor::look_at_head() {
+  return way_back_.look(loop_, workers_.front().settings.checkpoint);
+}
+
+void Supervisor::go_back() {
+  std::vector<Settings> settings;
+  for (const Worker& worker : workers_) settings.push_back(worker.settings);
+  const checkpoint::Head head = leave_given_up_store(settings);
+  for (Worker& worker : workers_) {
+    worker.settings.checkpoint.run_going_back = run_;
+    worker.settings.checkpoint.surviving_workers = head.loss.workers;
+    worker.settings.job_began_at = UINT64_MAX;
+    worker.settings.replayed_barrier = {};
+    worker.losses = worker.restarts = 0;
+  }
+}
+
 Task<> Supervisor::keep_checking_folder() {
   while (!failure_) {
     co_await sleep(loop_, kFolderCheckPeriod);
@@ -421,7 +438,8 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
       folders_.ignore(report->text);
       break;
     case Report::Kind::run:
-      folders_.keep_note_of(strtoull(report->text.c_str(), nullptr, 10));
+      run_ = strtoull(report->text.c_str(), nullptr, 10);
+      folders_.keep_note_of(run_);
       break;
     case Report::Kind::folder:
       heard.asked_folders.emplace_back(strtoull(report->text.c_str(), nullptr, 10),

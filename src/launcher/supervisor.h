@@ -11,6 +11,7 @@
 #include "launcher/link/launcher_link.h"
 #include "launcher/link/lease_holder.h"
 #include "launcher/process.h"
+#include "launcher/way_back.h"
 #include "monitoring/display/monitor.h"
 
 namespace epocharray {
@@ -94,6 +95,10 @@ class Supervisor {
   /// start again with `resume`, unless the launcher has to `give_up`.
   Task<> suspend();
   void resume();
+  /// As in WayBack.
+  std::optional<checkpoint::Head> look_at_head();
+  /// Leaves a store that is given up, while no worker runs. They then restore the checkpoint.
+  void go_back();
   void give_up(std::string cause) { fail({loop_.now(), 1, std::move(cause)}); }
   /// Kills a machine's workers, and never restarts them.
   void abandon(const std::string& machine);
@@ -213,11 +218,13 @@ class Supervisor {
   Signal changed_{loop_};
   monitoring::Monitor monitor_;
   CheckpointWatch checkpoints_{loop_, options_.worker.checkpoint, folder_};
+  WayBack way_back_;
   CodeWatch code_{options_};
   FolderWatch folders_{options_, folder_};
   std::deque<Worker> workers_;
 
   bool any_joined_ = false;
+  uint64_t run_ = 0;  ///< Into which a worker has been let.
   bool job_left_ = false;
   bool is_drained_ = false;
   std::optional<Time> last_seen_running_;

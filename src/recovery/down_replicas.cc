@@ -29,6 +29,7 @@ Task<> DownReplicas::wait_if_curable(std::exception_ptr error, const Peers& peer
                                      const OwnershipMap& map) {
   const Cause cause = cause_of(error);
   if (cause.kind != ErrorKind::data_unavailable) co_return;
+  if (ledger_.record().purpose().may_go_back()) throw LostData(cause.message);
   awaited_ = absent_replicas(peers.roster(), map);
   if (awaited_.empty()) co_return;
   const Epoch epoch = peers.stamp().epoch;

@@ -16,7 +16,7 @@ class DownReplicas {
   /// Await this before passing `error` on. It waits only if the error is a DataUnavailable and some
   /// replica in `map` is not a member, and only until `Settings::unavailable_timeout` has passed.
   /// Throws EpochAborted as soon as a worker asks to join, so that the next attempt can use that
-  /// worker's disk.
+  /// worker's disk. A job that may go back to a checkpoint waits in its next generation instead.
   Task<> wait_if_curable(std::exception_ptr error, const Peers& peers, const OwnershipMap& map);
 
   /// Call it when a generation begins. A replica that has come back gets a new wait if it goes

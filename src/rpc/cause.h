@@ -28,6 +28,9 @@ struct Cause {
   /// Whether the suspect's machine was given up before the failure timeout (MachineWatch).
   bool was_early = false;
 
+  /// Whether no member has a sound copy of some block, in a job that may go back to a checkpoint.
+  bool has_lost_data = false;
+
   struct FullDisk {
     bool is_quota = false;  ///< If not, it is the file system that the machine's workers share.
     /// Whether the attempt found room elsewhere for all the copies that full disks should give up.
@@ -49,11 +52,18 @@ constexpr const char* kNoDescriptors = "Too many open files";
 /// real cause.
 constexpr const char* kGenerationEnded = "the generation has ended";
 
+/// Ends a generation for a Cause that `has_lost_data`.
+struct LostData : EpochAborted {
+  using EpochAborted::EpochAborted;
+};
+
 /// An Error keeps its kind. Any other exception is a fault in this worker or in a peer, and is
 /// worth another attempt.
 inline Cause cause_of(const std::exception_ptr& exception) {
   try {
     std::rethrow_exception(exception);
+  } catch (const LostData& error) {
+    return {.message = error.what(), .has_lost_data = true};
   } catch (const Error& error) {
     return {error.kind(), error.what()};
   } catch (const std::exception& error) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/going_back.h"
 #include "cluster/membership/timeouts.h"
 #include "commit/derived_commit.h"
 #include "commit/sync_times.h"
@@ -186,11 +187,11 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
     checkpoint_member_.schedule.changed.reset();
     fetched = co_await fetch_metadata(context_, peers_, record);
     if (!fetched) {
-      co_return block(
-          fmt::format("none of the {} workers that are here has the store's last commit "
-                      "(epoch {}) on its disk",
-                      roster_.size(), record.commit_epoch()),
-          0);
+      block(fmt::format("none of the {} workers that are here has the store's last commit "
+                        "(epoch {}) on its disk",
+                        roster_.size(), record.commit_epoch()),
+            0);
+      co_return co_await go_back_if_allowed(record);
     }
   }
   const Metadata& metadata = durable_state_.metadata();
@@ -224,8 +225,13 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
     obstacle = co_await find_need_for_old_disks(context_, rounds_, *layout_, last_commit, holdings,
                                                 store, memory_.bases, std::move(held), self());
   }
+  if (obstacle.empty() && record.cause().has_lost_data()) obstacle = record.cause().message();
   if (fetched) layout_.reset();  // It refers to the fetched map.
-  if (!obstacle.empty()) co_return block(obstacle, copies);
+  if (!obstacle.empty()) {
+    block(obstacle, copies);
+    if (copies == 0) co_await go_back_if_allowed(record);
+    co_return;
+  }
 
   co_await catch_up(context_, durable_state_, record, std::move(fetched));
   if (!layout_) lay_out(metadata);
@@ -241,11 +247,13 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
 
 Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   if (!rounds_.parent()) scope_.spawn(confirm_drains(ledger_, stamp().generation));
+  checkpoint_member_.schedule.blocked_since.reset();
   durable_state_.note_confirmed();
   context_.settings.is_marked = context_.settings.has_opening = true;
   const checkpoint::Restorer::Commit commit =
       std::bind_front(&CommitPoint::commit_restore, &steps_.commit_point());
   co_await restorer_.restore_if_needed(record, layout_->room(), commit);
+  scope_.spawn(checkpoint::keep_making_room(checkpoint_member_));
 
   Duties duties(*layout_, durable_state_, self());
   repairs_.strays = std::move(duties.strays);
@@ -285,6 +293,16 @@ void GenerationState::block(std::string obstacle, int fewest_copies) {
     scope_.spawn(ledger_.note_blocked(stamp().generation));
     scope_.spawn(ledger_.update(end_all_sick_leaves));
   }
+  observer_.changed();
+}
+
+Task<> GenerationState::go_back_if_allowed(const wire::LedgerRecord& record) {
+  const bool is_alone = roster_.machines() == 1 && context_.settings.expected_machines > 1;
+  if (!record.purpose().may_go_back() || is_alone || !why_no_quorum(record).empty()) co_return;
+  way_back_ = WayBack::is_open;
+  const std::string why_not = co_await checkpoint::go_back(checkpoint_member_, obstacle_);
+  obstacle_ += ". The job can't go back, since " + why_not;
+  way_back_ = WayBack::has_failed;
   observer_.changed();
 }
 

@@ -54,6 +54,9 @@ class GenerationState {
   const Layout& layout() const { return *layout_; }
   /// Why the job can't go on with these members; empty if it can.
   const std::string& obstacle() const { return obstacle_; }
+  /// Whether a blocked job is on its way back to a checkpoint, or has waited for that in vain.
+  enum class WayBack { none, is_open, has_failed };
+  WayBack way_back() const { return way_back_; }
   /// The fewest copies that any block has, as far as this worker knows. Nothing before the block
   /// report.
   std::optional<int> fewest_copies() const;
@@ -104,6 +107,8 @@ class GenerationState {
   Task<> watch(WorkerId neighbour);
   void note_silent(WorkerId worker);
   void block(std::string obstacle, int fewest_copies);
+  /// For a generation that is blocked for lack of data.
+  Task<> go_back_if_allowed(const wire::LedgerRecord& record);
   bool can_spare_machine() const;
   bool is_false_alarm_over() const;
   void admit_joiners_if_urgent();
@@ -132,6 +137,7 @@ class GenerationState {
   bool is_end_announced_ = false;
   std::optional<wire::Changes> drained_;  // All workers' changes, until the commit is applied.
   std::string obstacle_;
+  WayBack way_back_ = WayBack::none;
   int copies_when_blocked_ = 0;
   uint64_t bytes_at_last_commit_ = UINT64_MAX;  // Known only while a sick machine is out.
   bool is_syncing_ = false;

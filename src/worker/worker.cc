@@ -477,11 +477,15 @@ Task<Worker::RankInfo> Worker::recover() {
       // A new list that is stuck like the last one does not restart the wait. But after a long cut
       // the other hosts need time to come back too.
       const bool is_cut_over = std::exchange(has_deferred, false) && !lacks_ledger;
-      if (!last_stuck || now - *last_stuck > 2 * settings.failure_timeout || is_cut_over) {
+      using enum GenerationState::WayBack;
+      const auto way_back = generation_state_ ? generation_state_->way_back() : none;
+      if (way_back == has_failed) throw_error(cause->kind, cause->message);
+      if (!last_stuck || now - *last_stuck > 2 * settings.failure_timeout || is_cut_over ||
+          way_back == is_open) {
         stuck_since = now;
       }
       last_stuck = now;
-      if (now - stuck_since >= settings.unavailable_timeout) {
+      if (now - stuck_since >= settings.unavailable_timeout && way_back == none) {
         has_deferred = lacks_ledger && hooks_.defer_to_launcher(cause->message);
         if (!has_deferred) throw_error(cause->kind, cause->message);
       }

@@ -15,6 +15,8 @@ namespace epocharray::checkpoint {
 namespace {
 
 constexpr size_t kMaxHeadBytes = 1 << 20;
+/// The disks of a store that is no longer listed are refused as outdated.
+constexpr size_t kMaxGivenUp = 64;
 
 std::string with_checksum(std::string_view lines) {
   return fmt::format("{}checksum {:08x}\n", lines, checksum(std::as_bytes(std::span(lines))));
@@ -25,13 +27,22 @@ std::string on_one_line(std::string text) {
   return text;
 }
 
+std::string lines_of_going_back(const Head& head) {
+  if (head.given_up.empty()) return "";
+  const std::string stores = fmt::format("given-up {:016x}\n", fmt::join(head.given_up, " "));
+  if (!head.is_going_back()) return stores;
+  return fmt::format("{}given-up-to-epoch {}\nsurvivors {}\nsurviving-workers {}\n", stores,
+                     head.loss.last_epoch, fmt::join(head.loss.survivors, " "), head.loss.workers);
+}
+
 std::string encode(const Head& head) {
-  return with_checksum(fmt::format(
-      "head {}\nstate {}\nstore {:016x}\nepoch {}\ncheckpoint {}\nrun {}\ncommand {}\n"
-      "digest {:016x}\nbegan-anew {:d}\nlaunch {:016x}\nholder {}\nallocation {}\n",
-      head.number, head.is_open ? "open" : "closed", head.store, head.epoch, head.sequence,
-      on_one_line(head.run.name()), on_one_line(head.run.words()), head.run.resume_digest(),
-      head.began_anew, head.launch, on_one_line(head.holder), on_one_line(head.allocation)));
+  return with_checksum(
+      fmt::format("head {}\nstate {}\nstore {:016x}\nepoch {}\ncheckpoint {}\nrun {}\ncommand {}\n"
+                  "digest {:016x}\nbegan-anew {:d}\nlaunch {:016x}\nholder {}\nallocation {}\n{}",
+                  head.number, head.is_open ? "open" : "closed", head.store, head.epoch,
+                  head.sequence, on_one_line(head.run.name()), on_one_line(head.run.words()),
+                  head.run.resume_digest(), head.began_anew, head.launch, on_one_line(head.holder),
+                  on_one_line(head.allocation), lines_of_going_back(head)));
 }
 
 /// Nothing if the text is damaged, or is that of another number.
@@ -59,6 +70,11 @@ std::optional<Head> decode(const std::string& text, uint64_t number) {
   head.run.set_name(values["run"]);
   head.run.set_words(values["command"]);
   head.run.set_resume_digest(integer("digest", 16));
+  std::istringstream stores(values["given-up"]), survivors(values["survivors"]);
+  for (uint64_t store = 0; stores >> std::hex >> store;) head.given_up.push_back(store);
+  for (std::string machine; survivors >> machine;) head.loss.survivors.push_back(machine);
+  head.loss.last_epoch = integer("given-up-to-epoch", 10);
+  head.loss.workers = integer("surviving-workers", 10);
   return head;
 }
 
@@ -184,9 +200,19 @@ Head closed_at(Head open, const Manifest& last) {
   return open;
 }
 
+Head giving_up(const Head& open, const Manifest& last, uint64_t random) {
+  Head head = closed_at(open, last);
+  head.store = random | 1;
+  head.allocation.clear();
+  if (head.given_up.size() == kMaxGivenUp) head.given_up.erase(head.given_up.begin());
+  head.given_up.push_back(open.store);
+  return head;
+}
+
 Task<std::string> draft_head(SharedFolder& folder, Head last, Head next, uint64_t random) {
   if (last.is_implied) co_await convert(folder, last, random);
   next.number = last.number + 1;
+  if (next.given_up.empty()) next.given_up = last.given_up;
   co_return co_await write_draft(folder, encode(next), random);
 }
 
@@ -195,7 +221,7 @@ Task<bool> add_head(SharedFolder& folder, const Head& last, std::string draft) {
 }
 
 bool is_live(const Head& head, const std::optional<Manifest>& last, const Manifest& store) {
-  if (last && !descends_from(store, *last)) return false;
+  if (head.has_given_up(store.store()) || (last && !descends_from(store, *last))) return false;
   if (head.store == store.store()) return true;
   // Another store has stopped at the very commit that this one has, or there has been none.
   return !head.is_open && (head.store == 0 || (last && descends_from(*last, store)));

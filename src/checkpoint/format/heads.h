@@ -30,8 +30,19 @@ struct Head {
   uint64_t launch = 0;
   std::string holder;
   std::string allocation;
+  /// The latest stores that --may-go-back has given up. Each head takes these from the one before.
+  std::vector<uint64_t> given_up;
+  /// Only in the closed head that gives the last of those up.
+  struct Loss {
+    uint64_t last_epoch = 0;             ///< As users count epochs.
+    std::vector<std::string> survivors;  ///< The machines of the generation that has decided,
+    uint32_t workers = 0;                ///< and how many workers they had.
+  } loss;
   /// It has no file yet, and stands for what an older release has left in the folder.
   bool is_implied = false;
+
+  bool has_given_up(uint64_t id) const { return std::ranges::count(given_up, id) != 0; }
+  bool is_going_back() const { return !is_open && loss.workers != 0; }
 };
 
 /// A head that is damaged, or whose checkpoint is gone, counts as open.
@@ -45,6 +56,10 @@ bool has_begun_anew(const Head& head, const std::optional<Manifest>& last);
 
 /// The head that follows `open` once its store has no commit beyond the checkpoint `last`.
 Head closed_at(Head open, const Manifest& last);
+
+/// The head that gives up the store of `open`, and with it all that is not in the checkpoint
+/// `last`. It names a `random` store, which no disk has.
+Head giving_up(const Head& open, const Manifest& last, uint64_t random);
 
 /// Writes and syncs the head that is to follow `last`, under a name that means nothing. It first
 /// gives `last` its file if that has none, and makes older releases refuse the folder.

@@ -85,6 +85,8 @@ size_t count_missing_workers(const wire::LedgerRecord& record,
     --missing_by_host.try_emplace(each.identity().machine(), each.workers_on_host()).first->second;
   }
   const auto lack = [](size_t wanted, size_t found) { return wanted - std::min(wanted, found); };
+  if (const uint32_t survivors = settings.checkpoint.surviving_workers)
+    return lack(survivors, present);
   if (settings.listed_hosts == 0) return lack(expected_workers(record, settings), present);
 
   MachineNames awaited(record.listed_hosts().begin(), record.listed_hosts().end());

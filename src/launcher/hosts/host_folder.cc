@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/malformed.h"
-#include "launcher/hosts/superseded_disks.h"
 #include "launcher/link/checked_json.h"
 #include "launcher/link/store_folder.h"
+#include "launcher/superseded_disks.h"
 #include "ledger/record/runs.h"
 #include "monitoring/display/console.h"
 #include "platform/disk/data_folder.h"

@@ -20,6 +20,7 @@
 #include "launcher/lost_ledger.h"
 #include "launcher/older_store.h"
 #include "launcher/process.h"
+#include "launcher/superseded_disks.h"
 #include "launcher/supervisor.h"
 #include "ledger/agent/ledger_agent.h"
 #include "ledger/backends/relay.h"
@@ -130,6 +131,7 @@ LedgerAgent::Options agent_options(const HostList& hosts, const JobOptions& opti
       .job = identify_job(hosts, options),
       .may_be_new = options.may_be_new,
       .rebuild = options.rebuild_ledger,
+      .may_go_back = options.worker.checkpoint.may_go_back,
       .failure_timeout = options.worker.failure_timeout,
       .adapts_timeouts = options.worker.adapts_timeouts,
       .start_timeout = options.worker.start_timeout,
@@ -255,6 +257,12 @@ class HostLauncher final : LedgerAgent::Workers {
     reopening_.spawn(resume_with_new_ledger());
     co_await supervisor_.suspend();
   }
+
+  std::optional<GoingBack> look_for_way_back() override {
+    const std::optional<checkpoint::Head> head = supervisor_.look_at_head();
+    return head ? std::optional(going_back_by(*head)) : std::nullopt;
+  }
+  void go_back() override { supervisor_.go_back(); }
 
   Task<> resume_with_new_ledger() {
     try {

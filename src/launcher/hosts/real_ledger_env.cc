@@ -297,7 +297,7 @@ EtcdApi& RealLedgerEnv::etcd(const LedgerBinding& binding) {
   any_voter_of(binding);
   // All launchers find a new ledger through its first member, and would keep using that one. So
   // once the ledger has all its voters, the hosts without a member spread over them.
-  const bool has_grown = std::ssize(endpoints) == wanted_voters(int(hosts_.hosts.size()));
+  const bool has_grown = std::ssize(endpoints) >= wanted_voters(int(hosts_.hosts.size()));
   if (has_grown && std::exchange(has_chosen_voter_of_, binding.ledger) != binding.ledger &&
       binding.member_id == 0)
     any_voter_->use_endpoint(hosts_.order());

@@ -72,6 +72,8 @@ void check_options(const JobOptions& options) {
   if (options.rebuild_ledger && options.folder.empty()) {
     throw UsageError("--rebuild-ledger needs the --dir of the store");
   }
+  if (options.worker.checkpoint.may_go_back && options.worker.checkpoint.folder.empty())
+    throw UsageError("--may-go-back needs a folder of checkpoints, and not --checkpoint none");
   std::error_code absent;
   if (!std::filesystem::equivalent(options.folder, options.worker.checkpoint.folder, absent))
     check_has_no_checkpoints(options.folder);

@@ -44,7 +44,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlierLaunch, launch, fate, other_variables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastBarrier, generation, ranks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobEnd, barrier, hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointSettings, folder, leaves_folder, abandoned_head,
-                                   interval, keep, blocks_commits, from, request_folder)
+                                   may_go_back, run_going_back, surviving_workers, interval, keep,
+                                   blocks_commits, from, request_folder)
 
 // Everything but the secret and the command's words. These have variables of their own, so that the
 // settings' variable is safe to print.

@@ -11,11 +11,20 @@
 namespace epocharray {
 
 constexpr int kMostVoters = 5;
+/// Only a live ledger takes a job back to a checkpoint. So with --may-go-back it outlasts three
+/// losses at once, if there are enough hosts.
+constexpr int kMostVotersToGoBack = 7;
 
-/// How many voters the ledger should have: one for each host, up to five. Two hosts get one voter,
-/// since two voters would be less safe than one. Four voters survive no more losses than three, but
-/// a silent one of four can be removed without any risk.
-inline int wanted_voters(int hosts) { return hosts < 3 ? 1 : std::min(hosts, kMostVoters); }
+inline int most_voters(int hosts, bool wants_seven) {
+  return wants_seven && hosts >= kMostVotersToGoBack ? kMostVotersToGoBack : kMostVoters;
+}
+
+/// How many voters the ledger should have: one for each host, up to the most. Two hosts get one
+/// voter, since two voters would be less safe than one. Four voters survive no more losses than
+/// three, but a silent one of four can be removed without any risk.
+inline int wanted_voters(int hosts, bool wants_seven = false) {
+  return hosts < 3 ? 1 : std::min(hosts, most_voters(hosts, wants_seven));
+}
 
 struct EtcdMember {
   uint64_t id = 0;
@@ -48,6 +57,8 @@ struct ClusterStatus {
   /// The ledger was created with --new while some hosts were silent, and a majority of the hosts
   /// has not joined it yet.
   bool tentative = false;
+  /// It was created for a job with --may-go-back.
+  bool wants_seven = false;
   /// The Raft term of the controller that wrote this.
   uint64_t term = 0;
   bool operator==(const ClusterStatus&) const = default;
@@ -74,7 +85,8 @@ struct StatusReading {
     if (status.spreading) return growing;
     // A voter that is being replaced counts as healthy here, so that no commit waits after a first
     // loss.
-    return status.healthy_voters + status.replacing < wanted_voters(machines) ? growing : enough;
+    const int wanted = wanted_voters(machines, status.wants_seven);
+    return status.healthy_voters + status.replacing < wanted ? growing : enough;
   }
 
   /// The controller may take seconds to notice a loss, and the job may recover sooner. So if a

@@ -69,6 +69,7 @@ Task<bool> Controller::reconcile() {
   if (!has_checked_own_member_) co_await check_own_member(members);
 
   if (std::exchange(status_.members, members) != members) members_changed_at_ = loop_.now();
+  status_.wants_seven = last.status.wants_seven;
   status_.tentative = last.status.tentative && !most_hosts_have_joined();
   const Reconfiguration change = plan();
   note_in_status(change);
@@ -159,8 +160,9 @@ Reconfiguration Controller::plan() {
   warn_of_broken_hosts(members);
   const Duration timeout = timeout_for_voter();
   const std::vector<std::string> spares = find_spares();
-  const Reconfiguration change = plan_reconfiguration(
-      members, spares, timeout, spares.empty() ? "" : hosts_.at(spares[0]).rack);
+  const Reconfiguration change =
+      plan_reconfiguration(members, spares, timeout,
+                           spares.empty() ? "" : hosts_.at(spares[0]).rack, status_.wants_seven);
   if (change.step == Step::none && change.tolerance() > 0 && !change.is_lopsided)
     failed_launchers_.clear();
   return change;
@@ -218,10 +220,11 @@ std::vector<std::string> Controller::find_spares() const {
 /// Whether the hosts that have answered could hold all voters and a replacement, two to a rack.
 bool Controller::knows_enough_racks() const {
   std::map<std::string_view, int> in_rack;
+  const int most = most_voters(int(setup_.known_hosts.size()), status_.wants_seven);
   int places = 0;
   for (const auto& [name, host] : hosts_)
-    places += host.rack.empty() || 2 * ++in_rack[host.rack] < kMostVoters;
-  return places > kMostVoters;
+    places += host.rack.empty() || 2 * ++in_rack[host.rack] < most;
+  return places > most;
 }
 
 /// The failure is held against one launcher process, so a restart gives that host another try.

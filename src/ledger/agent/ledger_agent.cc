@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kFastPoll = 50ms;
 constexpr Duration kIdlePoll = 1s;
+constexpr Duration kWayBackPeriod = 250ms;
 /// Well within the time that the controller gives a learner to appear.
 constexpr Duration kSlowestPoll = 4s;
 /// How long a launcher waits for something that normally takes a moment: for most hosts to answer,
@@ -99,6 +100,10 @@ LedgerAgent::LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options o
   opener_.make_offer();
   self_.job.path_change = env_.path_change();
   standing_ = env_.consult_head();
+  if (options_.may_go_back) {
+    news_of_head_ = standing_.going_back;
+    scope_.spawn(look_for_way_back_forever());
+  }
   scope_.spawn(consult_peers_forever());
   if (self_.order == options_.hosts.size()) scope_.spawn(call_listed_hosts_forever());
 }
@@ -108,6 +113,7 @@ Task<> LedgerAgent::wait_until_ready(std::function<Task<bool>()> is_worth_waitin
   Duration began = called_at;
   for (Duration explain_at = began + kGrace; self_.state != State::ready;) {
     const bool expects_store = !options_.rebuild && (self_.store | peers_.best_known_store()) != 0;
+    began = std::max(began, went_back_at_);
     const Duration limit =
         began + kGrace + (expects_store ? options_.unavailable_timeout : options_.start_timeout);
     if (self_.has_failed) {
@@ -185,6 +191,10 @@ bool LedgerAgent::may_leave() const {
 Task<> LedgerAgent::consult_peers_forever() {
   while (!self_.has_failed) {
     try {
+      if (news_of_head_) {
+        Task<> heeding = heed_way_back(*std::exchange(news_of_head_, std::nullopt));
+        co_await heeding;
+      }
       if (self_.binding.ledger != 0) co_await check_ledger();
       if (self_.binding.ledger == 0) co_await search();
     } catch (const std::exception& error) {
@@ -334,6 +344,37 @@ void LedgerAgent::give_up_disks() {
   standing_ = {.live_store = standing_.live_store};
 }
 
+/// It has a task of its own, so that no silent host holds the news up.
+Task<> LedgerAgent::look_for_way_back_forever() {
+  while (true) {
+    co_await sleep(loop_, kWayBackPeriod);
+    if (workers_.are_running() || workers_.is_job_over()) continue;
+    std::optional<GoingBack> found = workers_.look_for_way_back();
+    if (!found || found->given_up.empty()) continue;
+    news_of_head_ = std::move(found);
+    changed_.notify_all();
+  }
+}
+
+/// A store that is given up stays so, however old the news is.
+Task<> LedgerAgent::heed_way_back(GoingBack way) {
+  if (way.given_up != going_back_.given_up) went_back_at_ = age();
+  going_back_ = std::move(way);
+  peers_.pass_over(going_back_.given_up);
+  const auto is_given_up = [this](uint64_t store) { return going_back_.given_up.contains(store); };
+  if (is_given_up(self_.binding.store)) co_await leave_ledger("the store is given up");
+  if (is_given_up(target().store)) aim_at({});
+  if (!is_given_up(self_.store) || self_.binding.ledger != 0) co_return;
+  taking_part_.clear();
+  opener_.withdraw_offer();
+  workers_.go_back();
+  opener_.make_offer();
+  self_.obstacle = "the job goes back to its last checkpoint";
+  standing_ = {};
+  missed_hosts_.clear();
+  searching_since_ = loop_.now();
+}
+
 // ---- Without a ledger
 
 Task<> LedgerAgent::search() {
@@ -431,6 +472,7 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   std::vector<std::string> hosts = known_hosts_;
   hosts.insert(hosts.end(), missed_hosts_.begin(), missed_hosts_.end());
   std::ranges::copy(hosts_of(record_.binding.members), std::back_inserter(hosts));
+  std::ranges::copy(going_back_.survivors, std::back_inserter(hosts));
   hosts.push_back(options_.self);
   Answers offering = co_await ask(hosts);
   if (store == 0) store = expected_store();
@@ -452,9 +494,11 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   for (const LauncherStatus& each : offering) others.erase(each.host);
   const OpeningTerms terms{.listed = options_.hosts,
                            .callers = callers,
+                           .survivors = going_back_.survivors,
                            .silent_are_empty = options_.may_be_new && age() >= kGrace &&
                                                peers_.sign_of_a_store(others).empty(),
-                           .unlisted_are_gone = options_.rebuild};
+                           .unlisted_are_gone = options_.rebuild,
+                           .are_survivors_late = age() >= went_back_at_ + kGrace};
   std::optional<OpeningPlan> plan;
   bool is_refused = false;
   try {
@@ -538,6 +582,11 @@ std::string LedgerAgent::describe(const OpeningPlan& refused) const {
         refused.lone_rack, fmt::join(refused.silent, ", "),
         refused.is_new ? "" : ". " + options_.rebuild_advice());
   }
+  if (refused.is_new && !going_back_.survivors.empty()) {
+    return fmt::format(
+        "the job goes back to its last checkpoint, and waits for the launchers on {}",
+        fmt::join(refused.silent, ", "));
+  }
   std::string sign = peers_.sign_of_a_store(refused.silent);
   if (refused.may_have_rival && !sign.empty()) return sign;
   if (refused.may_have_rival) {
@@ -582,16 +631,18 @@ Task<> LedgerAgent::open(OpeningPlan plan) {
     enter(State::creating);
     opener_.withdraw_offer();
     self_.obstacle = "a new one is being made" + failure_to_create_;
-    const ClusterStatus status{
-        .reconfiguring = true,
-        .tentative = options_.may_be_new && plan.is_new && !plan.silent.empty()};
+    const ClusterStatus status{.reconfiguring = true,
+                               .tentative = options_.may_be_new && plan.is_new &&
+                                            !plan.silent.empty() && going_back_.survivors.empty(),
+                               .wants_seven = options_.may_go_back};
     LedgerBinding binding = co_await env_.create_ledger(status, *plan.record);
     binding.store = plan.record->store();
     binding.opening = opening->id;
     binding.number = opening->number;
     binding.copyings = plan.copyings;
     binding.copy_id = plan.copy_id == 0 && plan.copyings != 0 ? opening->id : plan.copy_id;
-    if (options_.rebuild || left_ledger_ != 0 || (!plan.is_new && !plan.silent.empty()))
+    if (!plan.description.empty() &&
+        (options_.rebuild || left_ledger_ != 0 || (!plan.is_new && !plan.silent.empty())))
       env_.log(LogLevel::info, plan.description);
     bind(binding);
     aim_at(binding);

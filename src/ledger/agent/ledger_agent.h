@@ -24,6 +24,7 @@ class LedgerAgent {
     bool may_be_new = false;
     /// --rebuild-ledger: the operator vouches that the hosts which are not listed are gone.
     bool rebuild = false;
+    bool may_go_back = false;  ///< As in CheckpointSettings.
     Duration failure_timeout{};
     bool adapts_timeouts = false;
     Duration start_timeout{};
@@ -49,6 +50,10 @@ class LedgerAgent {
     virtual bool have_seen_drain_of(const std::string& /*host*/) const { return false; }
     /// Returns once none is left. They may start again after the next `wait_until_ready`.
     virtual Task<> stop_for_opening() = 0;
+    /// What a look at the last head has just found, if anything. It never waits.
+    virtual std::optional<GoingBack> look_for_way_back() { return std::nullopt; }
+    /// Sets their disks aside, since those are of a store that is given up. None is running.
+    virtual void go_back() {}
   };
 
   LedgerAgent(Loop& loop, LedgerEnv& env, Workers& workers, Options options);
@@ -103,6 +108,8 @@ class LedgerAgent {
   bool may_restore_instead(const std::set<std::string>& silent,
                            const std::vector<std::string>& callers);
   void give_up_disks();
+  Task<> look_for_way_back_forever();
+  Task<> heed_way_back(GoingBack way);
 
   // Without a ledger.
   Task<> search();
@@ -164,6 +171,10 @@ class LedgerAgent {
   /// As the head was last read, and when it may be read again.
   DiskStanding standing_;
   Time head_due_{};
+  /// Likewise, and at what age this launcher last heard of a store that is given up.
+  GoingBack going_back_;
+  Duration went_back_at_{};
+  std::optional<GoingBack> news_of_head_;
 
   Opener opener_{loop_, env_, self_, record_, options_.hosts};
   Time leaving_since_{};

@@ -80,7 +80,14 @@ struct HostRecord {
 /// The number of an opening, and an epoch of its ledger.
 using PointInHistory = std::pair<uint64_t, uint64_t>;
 
-/// What the last head in the run's folder of checkpoints says of a host's disks.
+/// What the last head in the run's folder of checkpoints tells a launcher with --may-go-back.
+struct GoingBack {
+  std::set<uint64_t> given_up;  ///< Stores.
+  /// The hosts that have given the last of those up, while no new store has taken the head.
+  std::vector<std::string> survivors;
+};
+
+/// What that head says of a host's disks.
 struct DiskStanding {
   /// The store that the head names, or 0.
   uint64_t live_store = 0;
@@ -90,6 +97,8 @@ struct DiskStanding {
   bool is_dispensable = false;
   /// For the operator, why their store must not be opened. Empty if it may.
   std::string why_outdated;
+  GoingBack going_back;
+  bool is_given_up = false;
 };
 
 /// What a launcher tells any holder of the secret who asks. Launchers send each other nothing else.
@@ -188,9 +197,13 @@ struct OpeningTerms {
   std::vector<std::string> listed_by_all;
   /// The other hosts that have the store, and have called one of them. They count as listed.
   std::vector<std::string> callers;
+  /// As in GoingBack. No other host has a store that counts.
+  std::vector<std::string> survivors;
   /// The operator's word: --new, and --rebuild-ledger.
   bool silent_are_empty = false;
   bool unlisted_are_gone = false;
+  /// The survivors that are silent have had their time.
+  bool are_survivors_late = false;
   /// By host, as in LauncherStatus.
   std::map<std::string, PointInHistory> empty_since;
 };
@@ -255,7 +268,7 @@ class LedgerEnv {
   /// As in launcher/hosts/folder_home.h.
   virtual PathChange path_change() const { return {}; }
   virtual bool has_gone_elsewhere(PathChange /*other*/) const { return false; }
-  /// As in launcher/hosts/superseded_disks.h.
+  /// As in launcher/superseded_disks.h.
   virtual DiskStanding consult_head() { return {}; }
   virtual void set_disks_aside() {}
   /// As in recovery/reopen.

@@ -36,6 +36,7 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
     entry.is_silent = true;
     if (entry.is_empty() && !entry.status.has_failed) entries_.erase(known);
   }
+  std::erase_if(answers, [this](const auto& answer) { return given_up_.contains(answer.store); });
   std::set<uint64_t> ended;
   for (const LauncherStatus& answer : answers) {
     if (answer.job_is_over && answer.workers_age_ms * 1ms > age)
@@ -55,6 +56,13 @@ std::vector<LauncherStatus> PeerTable::update(const std::vector<std::string>& as
     if (entries_[answer.host].is_believed()) believed.push_back(std::move(answer));
   }
   return believed;
+}
+
+void PeerTable::pass_over(std::set<uint64_t> given_up) {
+  given_up_ = std::move(given_up);
+  std::erase_if(entries_, [this](const auto& entry) {
+    return given_up_.contains(entry.second.status.store);
+  });
 }
 
 bool PeerTable::is_of_another_job(const std::string& host) const {

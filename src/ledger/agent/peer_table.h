@@ -22,6 +22,9 @@ class PeerTable {
                                      std::vector<LauncherStatus> answers, Duration age,
                                      const LauncherStatus& self, uint64_t own_ledger);
 
+  /// From now on, a host that belongs to one of these stores counts as silent.
+  void pass_over(std::set<uint64_t> given_up);
+
   /// Whether that host's last answer was from another job, or from a previous one that is over.
   bool is_of_another_job(const std::string& host) const;
   /// Whether enough hosts have answered to show any other store.
@@ -61,6 +64,7 @@ class PeerTable {
 
   const std::vector<std::string>& listed_;
   std::map<std::string, Entry> entries_;
+  std::set<uint64_t> given_up_;
 };
 
 /// Whether `peer` is neither of the store nor of the job of `self`. It then counts as silent.

@@ -21,7 +21,7 @@ Step step_for_learner(const MemberHealth& learner, bool is_a_voter_down) {
 /// How the healthy voters lie in the racks.
 class Spread {
  public:
-  explicit Spread(std::span<const MemberHealth> members) {
+  Spread(std::span<const MemberHealth> members, int most) : most_(most) {
     for (const MemberHealth& health : members) {
       if (!health.member.learner && !health.down_for && !health.is_leaving)
         voters_.push_back(health.member);
@@ -35,17 +35,18 @@ class Spread {
 
   /// One in the fullest rack, other than the leader.
   const EtcdMember& crowded() const { return crowded_; }
-  bool has_one_too_many() const { return std::ssize(voters_) > kMostVoters; }
+  bool has_one_too_many() const { return std::ssize(voters_) > most_; }
   bool is_lopsided() const {
-    return std::ssize(voters_) >= kMostVoters && 2 * count(crowded_.rack) > kMostVoters;
+    return std::ssize(voters_) >= most_ && 2 * count(crowded_.rack) > most_;
   }
   bool gains_by(const std::string& rack) const {
-    return is_lopsided() && !has_one_too_many() && 2 * (count(rack) + 1) < kMostVoters;
+    return is_lopsided() && !has_one_too_many() && 2 * (count(rack) + 1) < most_;
   }
 
  private:
   int count(const std::string& rack) const { return count_in_rack(voters_, rack); }
 
+  const int most_;
   std::vector<EtcdMember> voters_;
   EtcdMember crowded_;
 };
@@ -54,7 +55,7 @@ class Spread {
 
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                                      std::span<const std::string> spares, Duration timeout,
-                                     const std::string& rack_of_spare) {
+                                     const std::string& rack_of_spare, bool wants_seven) {
   int voters = 0, healthy = 0, staying = 0;
   const MemberHealth* leaver = nullptr;
   const MemberHealth* learner = nullptr;
@@ -68,7 +69,8 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
     if (!health.down_for && health.is_leaving) leaver = &health;
     if (health.down_for && (down == nullptr || is_worse(health, *down))) down = &health;
   }
-  const Spread spread(members);
+  const int hosts = staying + (learner != nullptr) + int(spares.size());
+  const Spread spread(members, most_voters(hosts, wants_seven));
   const auto next = [&](Step step, const EtcdMember& member = {}) {
     return Reconfiguration{step, member, voters, healthy, spread.is_lopsided()};
   };
@@ -79,8 +81,7 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
 
   const bool can_spread = learner != nullptr ? spread.gains_by(learner->member.rack)
                                              : !spares.empty() && spread.gains_by(rack_of_spare);
-  const bool can_grow =
-      can_spread || staying < wanted_voters(staying + (learner != nullptr) + spares.size());
+  const bool can_grow = can_spread || staying < wanted_voters(hosts, wants_seven);
   const bool may_remove = down != nullptr && (voters > 3 || down->is_gone || down->is_failing);
   const bool must_remove =
       may_remove && (down->is_gone || down->down_for >= timeout * (tolerance > 0 ? 3 : 1));

@@ -51,6 +51,7 @@ struct Reconfiguration {
 /// there, and then one of the three is removed.
 Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                                      std::span<const std::string> spares, Duration timeout,
-                                     const std::string& rack_of_spare = "");
+                                     const std::string& rack_of_spare = "",
+                                     bool wants_seven = false);
 
 }  // namespace epocharray

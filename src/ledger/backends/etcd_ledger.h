@@ -26,7 +26,7 @@ std::unique_ptr<Ledger> open_etcd_ledger(RealLoop& loop, const Settings& setting
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdMember, id, host, learner, rack)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterStatus, members, tolerance, healthy_voters,
                                                 hosts_down, replacing, spreading, reconfiguring,
-                                                tentative, term)
+                                                tentative, wants_seven, term)
 constexpr const char* kStatusKey = "/status";
 /// Where a worker asks its launcher for the client URLs of etcd's voters.
 constexpr const char* kEndpointsPath = "/endpoints";

@@ -232,6 +232,7 @@ Choice choose(const Record& record, Registrations registrations, const Settings&
 bool agrees_on_checkpoints(const Record& record, const wire::Purpose& own) {
   const wire::Purpose& job = record.purpose();
   return job.takes_checkpoints() == own.takes_checkpoints() &&
+         job.may_go_back() == own.may_go_back() &&
          (record.has_job_committed() ||
           job.starts_from_checkpoint() == own.starts_from_checkpoint());
 }
@@ -414,6 +415,7 @@ wire::Purpose purpose_of(const Settings& settings) {
   purpose.set_spoils_saved_run(settings.spoils_saved_run);
   purpose.set_takes_checkpoints(!settings.checkpoint.folder.empty());
   purpose.set_starts_from_checkpoint(!settings.checkpoint.from.empty());
+  purpose.set_may_go_back(settings.checkpoint.may_go_back && settings.start != Start::visit);
   return purpose;
 }
 
@@ -477,7 +479,7 @@ std::string why_not_joinable(const Record& record, const Settings& settings) {
     advice = (job.command().name().empty() ? kNamesAllowVariables : "give it ") +
              same_inputs_advice("job", names);
   } else if (is_same(job.command(), own.command()) && !agrees_on_checkpoints(record, own)) {
-    advice = "give all hosts the same --checkpoint and --from";
+    advice = "give all hosts the same --checkpoint, --from and --may-go-back";
   } else if (job.command().name().empty() && !job.command().is_own()) {
     advice += ". Hosts may have different wrappers only in a run that is begun with --run NAME";
   }

@@ -31,6 +31,7 @@ void set_cause(wire::LedgerRecord& record, const Cause& cause) {
   record.clear_cause();
   record.mutable_cause()->set_kind(static_cast<uint32_t>(cause.kind));
   record.mutable_cause()->set_message(cause.message.substr(0, kMaxCauseBytes));
+  record.mutable_cause()->set_has_lost_data(cause.has_lost_data);
 }
 
 void add_failed_attempt(wire::LedgerRecord& record, WorkerId worker) {
@@ -77,6 +78,12 @@ void note_old_leases(wire::LedgerRecord& record,
       record.set_old_lease_ms(std::max(record.old_lease_ms(), lease_ms));
     }
   }
+}
+
+bool has_newcomer(const wire::LedgerRecord& record, std::span<const wire::Member> members) {
+  std::set<uint64_t> known;
+  for (const wire::Member& member : record.members()) known.insert(member.process());
+  return std::ranges::any_of(members, [&](auto& each) { return !known.contains(each.process()); });
 }
 
 /// Short leases take more renewals, which pays only if the job could go on without a machine.
@@ -210,6 +217,8 @@ void finish_view_change(wire::LedgerRecord& record, std::vector<wire::Registrati
   apply_drains(record, members);
 
   is_same_job ? note_absent_members(record, members) : record.clear_absences();
+  if (record.cause().has_lost_data() && has_newcomer(record, members))
+    record.mutable_cause()->clear_has_lost_data();
   record.mutable_members()->Assign(members.begin(), members.end());
   begin_authorship(record);
   if (member_identity(record, members.front()).machine() !=

@@ -61,8 +61,15 @@ OpeningPlan plan_new_store(const Offers& offers, const OpeningTerms& terms,
   }
   if (terms.unlisted_are_gone) throw UsageError("none of these folders holds a store");
   OpeningPlan plan{.silent = silent_hosts(offers, terms), .is_new = true};
-  if (may_be_all_there_is(offers, terms))
-    plan.record = new_ledger(StoreId{options.random | 1}, options.block_bytes);
+  bool are_enough = may_be_all_there_is(offers, terms);
+  // The heads let only one store follow the one that was given up. Most survivors must be here only
+  // so that a few which are cut off don't take the run from the others.
+  if (!terms.survivors.empty() && !are_enough) {
+    plan.silent = silent_hosts(offers, {.listed = terms.survivors});
+    are_enough = plan.silent.empty() ||
+                 (terms.are_survivors_late && 2 * plan.silent.size() < terms.survivors.size());
+  }
+  if (are_enough) plan.record = new_ledger(StoreId{options.random | 1}, options.block_bytes);
   return plan;
 }
 

@@ -1,7 +1,7 @@
 # The launchers' state machine (src/ledger/agent/ledger_agent.h) against a model of etcd.
 add_library(ea_sim_launchers STATIC etcd_model.cc sim_hosts.cc)
 target_link_libraries(ea_sim_launchers PUBLIC ea_ledger_agent ea_reopen ea_sim)
-ea_test(sim_search_test COMPUTES SOURCES added_hosts_test.cc search_test.cc silent_hosts_test.cc
+ea_test(sim_search_test COMPUTES SOURCES added_hosts_test.cc going_back_test.cc search_test.cc silent_hosts_test.cc
         DEPENDS ea_sim_launchers)
 
 add_executable(simulate_launchers faults.cc main.cc)

@@ -18,6 +18,7 @@ constexpr Duration kLatency = 2ms;
 constexpr Duration kCallLimit = 4s;
 /// As in commit/commit_point.cc.
 constexpr Duration kVoterTimeout = 20s;
+constexpr Duration kUnavailableTimeout = 120s;
 
 /// The two stores' jobs have one program, and each has its --dir.
 JobIdentity identify_job(const LaunchOptions& options) {
@@ -162,6 +163,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
         loop_(*host.loop),
         store_(options.store),
         is_mistyped_(options.is_mistyped),
+        may_go_back_(options.may_go_back),
         folder_(host.folders.at(options.store)),
         any_voter_(loop_, hosts, host.name),
         own_member_(loop_, hosts, host.name) {
@@ -175,10 +177,11 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
                                         .job = identify_job(options),
                                         .may_be_new = options.may_be_new,
                                         .rebuild = options.rebuild,
+                                        .may_go_back = options.may_go_back,
                                         .failure_timeout = Hosts::kFailureTimeout,
                                         .adapts_timeouts = loop_.random() % 2 == 0,
                                         .start_timeout = 60s,
-                                        .unavailable_timeout = 120s,
+                                        .unavailable_timeout = kUnavailableTimeout,
                                         .new_advice = "--new",
                                         .rebuild_advice = [] { return "--rebuild-ledger"; }});
     scope_.spawn(work());
@@ -204,6 +207,25 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     scope_.clear();
     scope_.spawn(work());
     hosts_.note_loss();
+  }
+
+  /// The folder of checkpoints may be slow to answer.
+  std::optional<GoingBack> look_for_way_back() override {
+    if (loop_.random() % 4 != 0) return std::nullopt;
+    return hosts_.stores_.at(store_).going_back;
+  }
+  DiskStanding consult_head() override {
+    return {.going_back = hosts_.stores_.at(store_).going_back};
+  }
+  void go_back() override {
+    const uint64_t store = folder_.disk.store();
+    if (has_workers_) hosts_.report(host_.name + " has set its disk aside under its workers");
+    if (store != 0 && !hosts_.stores_.at(store_).going_back.given_up.contains(store))
+      hosts_.report(host_.name + " has set a disk of the live store aside");
+    log(LogLevel::warning, "sets its disk aside");
+    folder_.set_aside.push_back(std::exchange(folder_.disk, {}));
+    is_intact_ = false;
+    blocked_since_.reset();
   }
 
   void log(LogLevel, std::string_view message) override {
@@ -470,6 +492,9 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
         {epocharray::Generation{record.generation()}, Epoch{record.commit_epoch() + 1}}};
     for (Launcher* other : fellows()) {
       wire::DiskSummary& disk = other->folder_.disk;
+      if (hosts_.stores_.at(store_).going_back.given_up.contains(disk.store()) &&
+          disk.store() != record.store())
+        hosts_.report(other->host_.name + " works on a disk of a store that was given up");
       // This root is slow, and another has committed since its read.
       const bool is_same_ledger =
           disk.ledger().incarnation().number() == record.incarnation().number();
@@ -509,6 +534,24 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     co_return true;
   }
 
+  /// As checkpoint/going_back.h does it.
+  Task<> give_store_up(Api& api, wire::LedgerRecord record) {
+    if (!blocked_since_) blocked_since_ = loop_.now();
+    if (!may_go_back_ || loop_.now() < *blocked_since_ + kUnavailableTimeout) co_return;
+    std::vector<std::string> members;
+    for (const Launcher* other : fellows()) members.push_back(other->host_.name);
+    const MachineNames present(members.begin(), members.end());
+    if (!Quorums(record.commit_machines()).may_go_on(present, present, present)) co_return;
+    const std::function<bool(Entry&)> let_go = [](Entry&) { return true; };
+    co_await api.write(let_go);
+    Hosts::Store& store = hosts_.stores_.at(store_);
+    if (!store.going_back.given_up.insert(record.store()).second) co_return;
+    log(LogLevel::warning, "gives the store up");
+    store.going_back.survivors = members;
+    store.epochs.clear();
+    store.id = store.epoch = 0;
+  }
+
   /// Unlike real workers, it does not compare the ledger with its own disk first.
   Task<> commit() {
     Hosts::Store& store = hosts_.stores_.at(store_);
@@ -518,6 +561,9 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     const auto [state, term] = co_await api.read();
     const StatusReading reading{
         .status = state->status, .revision = state->status_revision, .term = term};
+    if (store.going_back.given_up.contains(state->record->store())) co_return;
+    if (state->record->store() == store.lacks_data)
+      co_return co_await give_store_up(api, *state->record);
     const bool is_allowed = may_commit(reading);
     const bool is_doubted = co_await doubt(api, reading);
     if (!is_allowed || is_doubted) {
@@ -540,6 +586,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     if (store.epoch != 0 && store.id != record->store())
       hosts_.report("a second store was begun beside the first");
     store.id = record->store();
+    store.going_back.survivors.clear();
     if (epoch <= saved_before || !store.epochs.insert(epoch).second)
       hosts_.report(
           fmt::format("{} has committed epoch {} after epoch {}", host_.name, epoch, store.epoch));
@@ -555,6 +602,8 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
   Loop& loop_;
   const int store_;
   const bool is_mistyped_;
+  const bool may_go_back_;
+  std::optional<Time> blocked_since_;
   Folder& folder_;
   Api any_voter_;
   Api own_member_;

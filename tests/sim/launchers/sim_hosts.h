@@ -16,6 +16,7 @@ struct Folder {
   uint64_t mark = 0;
   /// Of its only worker.
   wire::DiskSummary disk;
+  std::vector<wire::DiskSummary> set_aside;
 };
 
 class Launcher;
@@ -50,6 +51,7 @@ struct LaunchOptions {
   bool rebuild = false;
   /// Its program never joins the job.
   bool is_mistyped = false;
+  bool may_go_back = false;
 };
 
 class Hosts {
@@ -104,8 +106,13 @@ class Hosts {
     std::string obstacle;
     std::set<uint64_t> ledgers;
     wire::LedgerRecord record;  ///< As that commit has left it.
+    /// The store that has lost both copies of something, and what the last head says.
+    uint64_t lacks_data = 0;
+    GoingBack going_back;
   };
   const Store& store(int number) const { return stores_.at(number); }
+  /// From now on its job is blocked. With `may_go_back`, that gives the store up in the end.
+  void lose_data(int number) { stores_.at(number).lacks_data = stores_.at(number).id; }
   /// For a rebuild without the other hosts: the last commit may be undone if only they recorded it.
   void give_up_commit_unknown_to(const std::vector<std::string>& left, int number);
   /// The first promise that was broken, or empty.

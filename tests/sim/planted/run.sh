@@ -32,7 +32,8 @@ for bug in "$@"; do
     build simulate_launchers
     seeds=$("$bin/simulate_launchers" --seeds 2000 --max-failures 1 | grep '^seed ' || true)
     directed=
-    echo "  seeds:    ${seeds:-not caught}"
+    [[ -n $seeds ]] || { build sim_search_test; "$bin/sim_search_test" >/dev/null || directed=caught; }
+    echo "  seeds:    ${seeds:-not caught}${directed:+, but a directed test fails}"
   else
     [[ $(basename "$bug") == page-* ]] && search=simulate_pages || search=simulate
     [[ $(basename "$bug") == checkpoint-* ]] && options=--checkpoints || options=

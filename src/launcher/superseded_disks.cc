@@ -1,4 +1,4 @@
-#include "launcher/hosts/superseded_disks.h"
+#include "launcher/superseded_disks.h"
 
 #include <fmt/format.h>
 
@@ -42,13 +42,18 @@ bool have_others_restored(const fs::path& mark, const fs::path& old_folder) try 
   const checkpoint::Head head = run_now(checkpoint::read_last_head(*folder));
   // The checkpoint that it gave way to may have been removed as damaged.
   const auto last = run_now(checkpoint::read_last(*folder));
-  return head.store != raw(old.id()) && head.epoch >= epoch && last &&
+  return head.store != raw(old.id()) && !head.is_going_back() && head.epoch >= epoch && last &&
          last->commit().epoch() >= epoch;
 } catch (const std::runtime_error&) {
   return false;
 }
 
 }  // namespace
+
+GoingBack going_back_by(const checkpoint::Head& head) {
+  return {{head.given_up.begin(), head.given_up.end()},
+          head.is_going_back() ? head.loss.survivors : std::vector<std::string>()};
+}
 
 DiskStanding standing_of(const std::vector<Settings>& workers) try {
   const Settings& job = workers.front();
@@ -60,7 +65,11 @@ DiskStanding standing_of(const std::vector<Settings>& workers) try {
   const checkpoint::Head head = run_now(checkpoint::read_last_head(*folder));
   DiskStanding standing{.live_store = head.store};
   const uint64_t store = disks.commit.store();
-  if (store == 0) return standing;
+  if (job.checkpoint.may_go_back) {
+    standing.going_back = going_back_by(head);
+    standing.is_given_up = head.has_given_up(store);
+  }
+  if (store == 0 || standing.is_given_up) return standing;
 
   const auto last = run_now(checkpoint::read_last(*folder));
   const bool is_abandoned = head.number != 0 && job.checkpoint.abandoned_head == head.number;
@@ -88,19 +97,21 @@ DiskStanding standing_of(const std::vector<Settings>& workers) try {
   return {};
 }
 
-void set_disks_aside(const std::vector<Settings>& workers) {
+std::vector<fs::path> set_disks_aside(const std::vector<Settings>& workers) {
   const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
   const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
   const fs::path checkpoints = fs::absolute(Holdings(workers).folder_for(workers.front()));
   const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
   const std::string mark =
       checkpoints.string() + '\0' + std::to_string(last ? last->commit().epoch() : 0);
+  std::vector<fs::path> paths;
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
     replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch), mark,
                  Durability::synced);
-    const std::string path = move_folder_aside(worker.data_folder, names, epoch);
+    const std::string path =
+        paths.emplace_back(move_folder_aside(worker.data_folder, names, epoch));
     monitoring::announce(
         LogLevel::warning,
         fmt::format("the run in {} goes on without the store that {} has a part of. So that is set "
@@ -109,6 +120,7 @@ void set_disks_aside(const std::vector<Settings>& workers) {
                     "empty the new hosts' --dir, and start with --rebuild-ledger --checkpoint none",
                     checkpoints.string(), worker.data_folder, path));
   }
+  return paths;
 }
 
 bool awaits_restore(const fs::path& old_folder) {

@@ -116,6 +116,13 @@ void add_reference_options(CLI::App& app, trees::PointInput& references, const s
   app.option_defaults()->group(kOwnGroup);
 }
 
+void add_keep_options(CLI::App& app, trees::PointInput& points, trees::PointInput& references) {
+  add_names_option(app, "--keep", points.columns.keep,
+                   "Columns of the input to copy to the output");
+  add_names_option(app, "--reference-keep", references.columns.keep,
+                   "Columns of the references to copy, as reference_NAME");
+}
+
 void add_dynamics_options(CLI::App& app, trees::ColumnChoice& columns) {
   add_names_option(app, "--velocity", columns.velocity,
                    "The columns with the velocity; or 0, for bodies at rest");

@@ -35,6 +35,7 @@ Action define_knn(CLI::App& app) {
       ->capture_default_str();
   app.add_option("-o,--output", task->output.name, "A .h5, .npy, .fits or .csv file")->required();
   add_reference_options(app, task->references, "Search among these points: a cross-match");
+  add_keep_options(app, task->queries, task->references);
   // This gains a smaller output, of one number for each point. It is off since most uses need the
   // ids. Use it for densities. journal/catalogues.md times it, but the gain was not measured.
   app.add_flag("--kth-only", task->kth_only, "Write only each point's distance to its k-th");

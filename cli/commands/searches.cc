@@ -46,7 +46,8 @@ constexpr const char* kMatchHelp =
 apart: by row, and then nearest first. Rows count from 0. Without --reference it has each pair of
 two points once, with the lower row first.
 
-Example: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 1arcsec -o m.h5)";
+Examples: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 1arcsec -o m.h5
+          epocharray match a.fits --reference b.fits --radius 1arcsec --nearest --keep id -o m.fits)";
 
 constexpr const char* kTreeHelp =
     R"(Every command then takes the name in place of a file, and the searches skip their sort. The
@@ -198,6 +199,10 @@ Action define_match(CLI::App& app) {
                  "As in 1arcsec or 2kpc; a bare number is in the points' unit, or degrees")
       ->required();
   app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
+  app.add_flag("--nearest", task->nearest, "List only each point's nearest match");
+  app.add_flag("--unmatched", task->unmatched,
+               "With --nearest, also list the points that have none");
+  add_keep_options(app, task->points, task->references);
   app.footer(kMatchHelp);
   return task_program(app, task, match);
 }

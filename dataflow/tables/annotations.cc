@@ -228,8 +228,10 @@ std::string annotation_comment(const TableHeader& header, const Columns& columns
   const auto is_misread = [&](const Column& column) {
     return degrees_in(column.unit).value_or(0) > 1 || (column.null && !has_empty_fields);
   };
-  // The link alone changes no later answer, and is not worth a line that other readers trip over.
-  if (header == TableHeader{.link = header.link} && std::ranges::none_of(columns, is_misread))
+  // The link and the settings change no later answer, and are not worth a line that other readers
+  // trip over.
+  if (header == TableHeader{.link = header.link, .settings = header.settings} &&
+      std::ranges::none_of(columns, is_misread))
     return "";
   return std::string(kAnnotationComment) + encode_annotations(header, columns);
 }

@@ -251,6 +251,7 @@ void merge_header(const std::string& origin, TableHeader header, TableReader& wh
   header.run = whole.header.run;
   if (header.lost_softening.empty()) header.lost_softening = whole.header.lost_softening;
   header.left_out = whole.header.left_out;
+  if (header.settings != whole.header.settings) header.settings = whole.header.settings = {};
   header.has_unread_names = whole.header.has_unread_names;
   if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",

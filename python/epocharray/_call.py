@@ -29,7 +29,7 @@ UNNAMED_WEIGHTS = "the given array"
 WORDS = {"input": "the points", "reference": "the reference"}
 SEARCHES = ("knn", "match", "pairs", "fof", "haloes")
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky",
-                "overdensity")
+                "overdensity", "reference_keep")
 
 
 def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -124,7 +124,8 @@ class Call(contextlib.ExitStack):
             is_stored = self.output and not _is_file(self.output)
             return self.job.open(self.output + (part and "." + part)) if is_stored else None
         if self._results:
-            return _tables.for_user(self._results[1 if part else 0], self.as_astropy, {})
+            raw = self._results[0 if self.command == "fof" and not part else -1]
+            return _tables.for_user(raw, self.as_astropy, {})
         is_ours = os.path.dirname(self.output) == self.folder
         if not is_ours:
             return None
@@ -208,8 +209,12 @@ class Call(contextlib.ExitStack):
         prefix = "" if role == "input" else "reference_"
         given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
         named = [column for name in given for column in _plain(name, self.options[name])]
+        lists = ["reference_keep"] if role == "reference" else ["keep"]
+        lists += [] if "reference" in self.options else ["reference_keep"]
+        kept = [column for name in lists for column in _plain(name, self.options.get(name, ()))]
         rows = _tables.Rows(self.options[role], keeps_text=self.command == "nbody", named=named,
-                            may_be_single="reference" in self.options)
+                            may_be_single="reference" in self.options,
+                            texts=() if self.command == "nbody" else kept)
         self.enter_context(_wording.rewording_errors(lambda text: text + rows.describe_doubts()))
         for option, columns in rows.choice.items():
             del self.options[given[0]]

@@ -16,8 +16,9 @@ _OF_POINTS = {"input", "position", "sky", "units", "box", "open", "skip_bad", "l
 _OF_REFERENCE = {"reference", "reference_position", "reference_sky", "reference_units",
                  "refuses_two_readings"}
 # A call with any other option, such as `workers`, goes to the command.
-OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only"},
-           "match": {*_OF_POINTS, *_OF_REFERENCE, "radius"},
+OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only", "keep", "reference_keep"},
+           "match": {*_OF_POINTS, *_OF_REFERENCE, "radius", "nearest", "unmatched", "keep",
+                     "reference_keep"},
            "pairs": {*_OF_POINTS, *_OF_REFERENCE, "edges", "log_bins", "weight",
                      "reference_weight"},
            "fof": {*_OF_POINTS, "link", "min_members", "velocity", "mass"},

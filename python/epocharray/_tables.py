@@ -55,12 +55,13 @@ class Rows:
     """The one way in for any table in memory, with its units, masks and header.
 
     Its columns are not copied. Those of Python objects are left out, and so is Unicode text unless
-    it `keeps_text`. `named` has the columns that the user has named as the points. If it
-    `may_be_single`, one point counts as a table of one row.
+    it `keeps_text`; but the columns that are named in `texts` keep text of either kind. `named` has
+    the columns that the user has named as the points. If it `may_be_single`, one point counts as a
+    table of one row.
     """
 
     def __init__(self, table: Any, keeps_text: bool = False, named: Sequence[str] = (),
-                 may_be_single: bool = False) -> None:
+                 may_be_single: bool = False, texts: Sequence[str] = ()) -> None:
         table = _in_memory(table)
         if may_be_single:
             table = _with_single_point_as_row(table, named)
@@ -86,8 +87,9 @@ class Rows:
         chosen = _coordinates.chosen_among(places, named)
         if chosen is not None:
             self._add_coordinates(chosen, columns[chosen], plain, named)
+        texts = [str(name).lower() for name in texts]
         for name, column in plain.items():
-            self._add(name, column)
+            self._add(name, _with_text_encoded(column) if name.lower() in texts else column)
         if chosen is None and not named:
             self._check_points_were_not_left_out(plain)
         lengths = {len(values) for values in self.columns.values()}
@@ -240,6 +242,19 @@ class Rows:
             file.write(b"\x93NUMPY\x03\x00" + struct.pack("<I", len(header)) + header)
             for first in range(0, self.count, step):
                 file.write(self[first:first + step].data)
+
+
+def _with_text_encoded(column: Column) -> Column:
+    """As UTF-8. Among strings that are Python objects, a missing one becomes empty."""
+    values = column.values
+    if values.dtype.kind == "O":
+        is_text = np.frompyfunc(lambda item: isinstance(item, str), 1, 1)(values).astype(bool)
+        if not all(item is None or str(item) in ("nan", "<NA>") for item in values[~is_text]):
+            return column
+        values = np.where(is_text, values, "").astype(str)
+    if values.dtype.kind != "U":
+        return column
+    return column._replace(values=np.char.encode(values, "utf-8"))
 
 
 def _in_memory(given: Any) -> Any:

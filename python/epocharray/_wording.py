@@ -6,10 +6,11 @@ from typing import Callable, Iterator
 from .errors import UsageError
 
 _FLAGS = ("skip-bad", "open", "static", "forces", "kth-only", "resume", "resume-changed",
-          "start-over", "global-step", "individual-steps", "overwrite", "partial-matter")
+          "start-over", "global-step", "individual-steps", "overwrite", "partial-matter",
+          "nearest", "unmatched")
 _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", "units",
             "reference", "reference-position", "reference-sky", "reference-units",
-            "reference-weight")
+            "reference-weight", "reference-keep")
 _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-members", "name",
              "output", "G", "softening", "kernel", "accuracy", "steps", "until", "to-redshift",
              "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at", "overdensity",

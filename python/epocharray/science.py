@@ -40,29 +40,38 @@ from ._call import Call, takes_job_first
 
 @takes_job_first
 def knn(points: Any, k: int = 8, *, reference: Any = None, kth_only: bool = False,
-        **options: Any) -> Any:
+        keep: Any = None, reference_keep: Any = None, **options: Any) -> Any:
     """The exact k nearest neighbours of every point: among the others, or among `reference`.
 
     The result has `ids` (row numbers) and `distances`, nearest first, in the order of `points`.
-    Between directions on the sky, distances are in degrees. See help(epocharray.science) for what
-    the points may be, and for the other options.
+    Between directions on the sky, distances are in degrees. `keep` and `reference_keep` are as for
+    `match`. See help(epocharray.science) for what the points may be, and for the other options.
     """
     # `kth_only` gains a smaller result, of one number for each point. It is off since most uses
     # need the ids. Use it for densities. journal/catalogues.md times it, but the gain was not
     # measured.
-    with Call("knn", points, dict(options, k=k, reference=reference, kth_only=kth_only)) as call:
+    with Call("knn", points, dict(options, k=k, reference=reference, kth_only=kth_only, keep=keep,
+                                  reference_keep=reference_keep)) as call:
         call.run("neighbours")
         return call.result()
 
 
 @takes_job_first
-def match(points: Any, reference: Any = None, *, radius: Any, **options: Any) -> Any:
+def match(points: Any, reference: Any = None, *, radius: Any, nearest: bool = False,
+          unmatched: bool = False, keep: Any = None, reference_keep: Any = None,
+          **options: Any) -> Any:
     """All pairs of a point and a reference that are at most `radius` apart; on the sky, in degrees.
 
     The result has `row`, `reference_row` and `distance`: by row, and then nearest first. Without a
     reference it has each pair of two points once, with the lower row first.
+
+    With `nearest` a point has only its nearest match, and with `unmatched` too, a point without one
+    has the `reference_row` -1. `keep` and `reference_keep` name columns to copy to the result, the
+    latter as `reference_NAME`. Text comes as UTF-8 bytes.
     """
-    with Call("match", points, dict(options, reference=reference, radius=radius)) as call:
+    with Call("match", points, dict(options, reference=reference, radius=radius, nearest=nearest,
+                                    unmatched=unmatched, keep=keep,
+                                    reference_keep=reference_keep)) as call:
         call.run("matches")
         return call.result()
 

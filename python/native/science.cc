@@ -115,6 +115,8 @@ KnnTask knn_task(Options& options) {
   task.output = options.output();
   options.take("k", task.k);
   options.take("kth_only", task.kth_only);
+  options.take("keep", task.queries.columns.keep);
+  options.take("reference_keep", task.references.columns.keep);
   options.finish();
   return task;
 }
@@ -134,6 +136,10 @@ MatchTask match_task(Options& options) {
                  .output = options.output(),
                  .input = options.input()};
   options.take("radius", task.radius);
+  options.take("nearest", task.nearest);
+  options.take("unmatched", task.unmatched);
+  options.take("keep", task.points.columns.keep);
+  options.take("reference_keep", task.references.columns.keep);
   options.finish();
   return task;
 }

@@ -43,7 +43,8 @@ def test_a_commands_own_options_and_examples_come_before_those_that_it_shares():
         first = options_in(text.partition("\nExample")[0])
         assert not first & {"--tls", "--metrics", "--units"}, command
     first = options_in(commands["match",].partition("\nExample")[0])
-    assert first == {"--help", "--reference", "--radius", "--output", "--json"}
+    assert first == {"--help", "--reference", "--radius", "--output", "--json", "--nearest",
+                     "--unmatched", "--keep", "--reference-keep"}
 
 
 def test_every_counter_and_key_of_the_status_is_in_the_reference(start):

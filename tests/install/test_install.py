@@ -421,6 +421,8 @@ def test_the_examples_of_a_page(folder, shell, page):
     for language, block in re.findall(r"^```(\w+)\n(.*?)^```", (ROOT / f"docs/{page}.md").read_text(),
                                       re.DOTALL | re.MULTILINE):
         if language == "sh":
+            if ".parquet" in block and not (BUILD / "bin/epocharray-parquet").exists():
+                pytest.skip("the rest of the page needs a build with Arrow")
             printed = shell(block, folder)
         elif language == "text":
             assert all(line in printed for line in block.splitlines()), printed

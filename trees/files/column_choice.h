@@ -17,7 +17,8 @@ struct ColumnChoice {
   std::vector<std::string> velocity;
   /// A column; or a number, which is then the mass of every body.
   std::string mass;
-  /// The other columns that `nbody` copies to its output. By default all; "none" for none.
+  /// The other columns that `nbody` copies to its output. By default all; "none" for none. For
+  /// `knn` and `match`, by default none.
   std::vector<std::string> keep;
   /// Such as "ra=rad". Each replaces the unit that the file gives to that column, if any.
   std::vector<std::string> units;

@@ -78,12 +78,16 @@ std::string check_names_are_free(Job& job, const std::string& names,
 }
 
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table) {
+  return annotations_lost_in(path, table.header, table.columns);
+}
+
+std::vector<std::string> annotations_lost_in(const std::string& path, const TableHeader& header,
+                                             const Columns& columns) {
   std::vector<std::string> names;
   const Format& format = format_of(path);
   const bool is_text = format.write != nullptr;
-  if (format.has_keywords || !annotation_comment(table.header, table.columns, is_text).empty())
-    return names;
-  for (const Column& column : table.columns) {
+  if (format.has_keywords || !annotation_comment(header, columns, is_text).empty()) return names;
+  for (const Column& column : columns) {
     if (!column.unit.empty() || column.null) names.push_back(column.name);
   }
   return names;

@@ -33,6 +33,8 @@ inline constexpr char kNamesPhase[] = "look for names in use";  ///< Its first p
 
 /// The columns whose unit or null value a file of that name will not record.
 std::vector<std::string> annotations_lost_in(const std::string& path, const TableReader& table);
+std::vector<std::string> annotations_lost_in(const std::string& path, const TableHeader& header,
+                                             const Columns& columns);
 
 /// A second table of an output, such as a catalogue of groups beside a result for each point.
 struct Companion {

@@ -12,8 +12,8 @@ namespace epocharray::trees {
 
 struct Process {
   Threads& threads;
-  /// Returns room for the rows of the task's next table, aligned as for a double. A catalogue comes
-  /// second. Called on the caller's thread.
+  /// Returns room for the rows of the task's next table, aligned as for a double. The result comes
+  /// last, and then its catalogue, if it has one. Called on the caller's thread.
   std::function<std::span<std::byte>(std::uint64_t rows, const Columns&, const TableHeader&)>
       make_table;
 };

@@ -7,6 +7,7 @@
 #include "trees/resident/searches.h"
 #include "trees/tasks/in_process.h"
 #include "trees/tasks/input_trees.h"
+#include "trees/tasks/kept_columns.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::trees {
@@ -17,6 +18,15 @@ SearchSettings settings_of(const KnnTask& task) { return {task.k, task.reference
 Columns columns_of(const KnnTask& task, const std::string& unit = "") {
   if (task.kth_only) return {{"distances", "<f8", {}, unit}};
   return {{"ids", "<i8", {uint64_t(task.k)}}, {"distances", "<f8", {uint64_t(task.k)}, unit}};
+}
+
+JoinedRows rows_of(const KnnTask& task, const OpenedInputs& inputs) {
+  if (task.kth_only && !task.references.columns.keep.empty())
+    throw UsageError("--kth-only writes no neighbours, and so takes no --reference-keep");
+  return joined_rows_of(inputs, task.references,
+                        {.columns = columns_of(task, Distances(inputs).unit()),
+                         .axis = task.k,
+                         .may_lack_references = inputs.points().on_skipped() != nullptr});
 }
 
 /// A query's result on its way to the output: its distances, and then its neighbours' ids. Those
@@ -67,9 +77,9 @@ class ResultCodec {
   bool has_short_ids_, in_degrees_;
 };
 
-/// Drops the trees as soon as it can, and then writes the output.
+/// Drops the trees as soon as it can, and then calls `write(by_row, decode)`.
 void search(Job& job, const InputTrees& trees, const KnnTask& task, const ResultCodec& codec,
-            const OutputTable& output) {
+            const auto& write) {
   const size_t bytes = codec.bytes();
   RowShuffle by_row(job, "_knn.results", trees.points(), bytes);
   std::vector<std::vector<std::byte>> buffers(job.threads());
@@ -85,7 +95,7 @@ void search(Job& job, const InputTrees& trees, const KnnTask& task, const Result
   buffers.clear();
   trees.drop();
   by_row.finish(results);
-  output.write_rows(by_row, [&](const std::byte* record, std::byte* row) {
+  write(by_row, [&](const std::byte* record, std::byte* row) {
     codec.decode(record + sizeof(Point::id), row);
   });
 }
@@ -95,6 +105,25 @@ InputTrees build_trees(Job& job, const OpenedInputs& inputs, const OutputTable& 
 } catch (const UnusableRow&) {
   output.abandon();
   throw;
+}
+
+void search_in_memory(Threads& threads, const ResidentTrees& trees, const KnnTask& task,
+                      const OpenedInputs& inputs, std::byte* output) {
+  const std::uint64_t rows = trees.points().rows();
+  const std::vector<std::byte> missing = missing_row(columns_of(task));
+  const auto row_at = [&](std::uint64_t row) { return output + row * missing.size(); };
+  for (std::uint64_t row = 0; row < rows && trees.points().size() < rows; ++row)
+    std::ranges::copy(missing, row_at(row));
+  const ResultCodec codec(task, inputs.references().table().rows, inputs.points().is_on_sky());
+  const auto write = [&](std::span<const Point> points, NeighbourSearch& found) {
+    std::vector<std::byte> results(points.size() * codec.bytes());
+    for (size_t i = 0; i < points.size(); ++i)
+      codec.encode(found.neighbours(i), &results[i * codec.bytes()]);
+    // In a loop of their own, the rows' cache misses overlap.
+    for (size_t i = 0; i < points.size(); ++i)
+      codec.decode(&results[i * codec.bytes()], row_at(points[i].id));
+  };
+  find_neighbours(threads, trees.points(), trees.references(), settings_of(task), write);
 }
 
 }  // namespace
@@ -108,16 +137,25 @@ KnnOutcome run_knn(Job& job, const KnnTask& task) {
   check_k(settings_of(task), outcome.rows > 0 ? references.rows : UINT64_MAX, references.origin);
   for (const PointDecoder& input : inputs) check_keeps_input(task.output, input.table());
 
+  const JoinedRows rows = rows_of(task, opened);
   begin_task(
       job,
       fmt::format("knn of '{}' among '{}' into '{}' (k {}, only the kth {})", task.queries.name,
                   task.references.name, task.output.name, task.k, task.kth_only),
-      opened.explanation, task.input.explain);
-  const OutputTable output(
-      job, task.output, outcome.rows,
-      columns_of(task, outcome.in_degrees ? "deg" : inputs.front().units().length));
-  search(job, build_trees(job, opened, output), task,
-         ResultCodec(task, references.rows, outcome.in_degrees), output);
+      explanation_of(opened, rows, task.output), task.input.explain);
+  const ResultCodec codec(task, references.rows, outcome.in_degrees);
+  if (rows.keeps_columns()) {
+    JoinedOutput output(job, task.output, rows, {}, /*only_matched=*/false);
+    const InputTrees trees(job, "_knn", opened, kNeighbourTreeShape);
+    search(job, trees, task, codec, [&](RowShuffle& by_row, const RowShuffle::Decode& decode) {
+      output.take(outcome.rows, by_row, decode);
+    });
+    output.write(trees.points().layout);
+  } else {
+    const OutputTable output(job, task.output, outcome.rows, rows.columns());
+    search(job, build_trees(job, opened, output), task, codec,
+           std::bind_front(&OutputTable::write_rows, &output));
+  }
   outcome.skipped_rows = *opened.skipped_rows;
   return outcome;
 }
@@ -128,26 +166,14 @@ void run_knn(const Process& process, const KnnTask& task) {
   const std::uint64_t rows = inputs.points().table().rows;
   const TableReader& references = inputs.references().table();
   check_k(settings_of(task), rows > 0 ? references.rows : UINT64_MAX, references.origin);
+  const JoinedRows joined = rows_of(task, inputs);
   const ResidentTrees trees(process.threads, inputs, kNeighbourTreeShape);
   if (trees.points().size() > 0)
     check_k(settings_of(task), trees.references().size(), references.origin);
 
-  const Columns columns = columns_of(task, Distances(inputs).unit());
-  std::byte* const output = process.make_table(rows, columns, {}).data();
-  const std::vector<std::byte> missing = missing_row(columns);
-  const auto row_at = [&](std::uint64_t row) { return output + row * missing.size(); };
-  for (std::uint64_t row = 0; row < rows && trees.points().size() < rows; ++row)
-    std::ranges::copy(missing, row_at(row));
-  const ResultCodec codec(task, references.rows, inputs.points().is_on_sky());
-  const auto write = [&](std::span<const Point> points, NeighbourSearch& found) {
-    std::vector<std::byte> results(points.size() * codec.bytes());
-    for (size_t i = 0; i < points.size(); ++i)
-      codec.encode(found.neighbours(i), &results[i * codec.bytes()]);
-    // In a loop of their own, the rows' cache misses overlap.
-    for (size_t i = 0; i < points.size(); ++i)
-      codec.decode(&results[i * codec.bytes()], row_at(points[i].id));
-  };
-  find_neighbours(process.threads, trees.points(), trees.references(), settings_of(task), write);
+  make_joined_table(process, joined, {}, rows, /*only_matched=*/false, [&](std::byte* output) {
+    search_in_memory(process.threads, trees, task, inputs, output);
+  });
 }
 
 }  // namespace epocharray::trees

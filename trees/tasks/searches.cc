@@ -4,9 +4,7 @@
 
 #include <cmath>
 
-#include "dataflow/shuffle/sorted_records.h"
 #include "trees/fof/fof.h"
-#include "trees/pairs/matches.h"
 #include "trees/resident/searches.h"
 #include "trees/tasks/group_catalogue.h"
 #include "trees/tasks/in_process.h"
@@ -24,30 +22,6 @@ void write_catalogue(fof::Groups& groups, const GroupCatalogue& catalogue,
     });
   };
   groups.finish(output.write(groups.schedule(), produce));
-}
-
-constexpr std::size_t kRowsPerWrite = 1 << 16;
-
-struct Row {
-  std::uint64_t row, reference_row;
-  double distance;
-};
-
-Columns match_columns(const Distances& distances) {
-  return {{"row", "<i8"}, {"reference_row", "<i8"}, {"distance", "<f8", {}, distances.unit()}};
-}
-
-void write_rows(std::uint64_t first, std::span<const Match> matches,
-                const OutputTable::Sink& sink) {
-  std::vector<Row> rows;
-  for (std::size_t done = 0; done < matches.size(); done += rows.size()) {
-    rows.clear();
-    for (const Match& match :
-         matches.subspan(done, std::min(kRowsPerWrite, matches.size() - done))) {
-      rows.push_back({match.id, match.reference_id, match.distance});
-    }
-    sink(first + done, std::as_writable_bytes(std::span(rows)));
-  }
 }
 
 void write_bins(Job& job, const PairsTask& task, const PairTotals& totals,
@@ -78,44 +52,6 @@ std::optional<Position> box_for_user(const PairsTask& task, const OpenedInputs& 
   Position box = inputs.space.lengths();
   for (double& length : box) length /= inputs.length_factor;
   return box;
-}
-
-/// Returns the number of pairs. Returns nothing if there was no room for them, and a resume has
-/// found room since: the trees have been dropped by then, so the search must begin again.
-std::optional<std::uint64_t> write_matches(Job& job, const MatchTask& task,
-                                           const OpenedInputs& inputs) {
-  const Distances distances(inputs);
-  const InputTrees trees(job, "_match", inputs, kSearchTreeShape);
-  const Matches matches(job, "_match.pairs", trees.points(),
-                        trees.has_references() ? &trees.references() : nullptr,
-                        distances.radius_in_tree(task.radius));
-  if (task.input.explain) {
-    task.input.explain(
-        fmt::format("there are {} pairs, of {} bytes each", matches.size(), sizeof(Row)));
-  }
-  const std::uint64_t epoch_before = job.epoch();
-  if (const double bytes = 1.0 * matches.size() * sizeof(Row); !has_room(job, task.output, bytes)) {
-    matches.abandon();
-    trees.drop();
-    require_room(
-        job, task.output, bytes, /*was_replayed=*/job.epoch() == epoch_before,
-        fmt::format(
-            "{}: {} pairs take {:.3g} GB, for which its disk has no room. Is --radius right?",
-            task.output.name, matches.size(), bytes / 1e9));
-    return std::nullopt;
-  }
-  const OutputTable output(job, task.output, matches.size(), match_columns(distances));
-  const Array<Match> found = matches.store(std::bind_front(&Distances::for_user, &distances));
-  trees.drop();
-
-  SortedRecords<Match> sorted(job, found, trees.points().layout);
-  output.write(sorted.schedule(), [&](Phase&, std::uint64_t bucket, const OutputTable::Sink& sink) {
-    sorted.read(bucket, [&](std::uint64_t first, std::span<const Match> some) {
-      write_rows(first, some, sink);
-    });
-  });
-  sorted.drop();
-  return matches.size();
 }
 
 PairBins bins_in_tree(const PairsTask& task, const OpenedInputs& inputs) {
@@ -169,22 +105,6 @@ FofOutcome run_fof(Job& job, const FofTask& task) {
   write_catalogue(groups, catalogue, output.companion());
   write_group_numbers(job, groups, trees.points(), output);
   return {input.table().rows, groups.size(), groups.largest(), *inputs.skipped_rows};
-}
-
-MatchOutcome run_match(Job& job, const MatchTask& task) {
-  check_length("--radius", task.radius);
-  const OpenedInputs inputs = open_inputs(job, task.points, task.references, task.input);
-  for (const PointDecoder& input : inputs.sets) check_keeps_input(task.output, input.table());
-  begin_task(job,
-             fmt::format("match of '{}' with '{}' into '{}' (radius {})", task.points.name,
-                         task.references.name, task.output.name, task.radius),
-             inputs.explanation, task.input.explain);
-  check_writable(job, task.output);
-
-  for (const std::uint64_t skipped_before = *inputs.skipped_rows;;
-       *inputs.skipped_rows = skipped_before) {
-    if (const auto pairs = write_matches(job, task, inputs)) return {*pairs, *inputs.skipped_rows};
-  }
 }
 
 std::vector<double> logarithmic_edges(const std::vector<double>& ends, int bins) {
@@ -262,22 +182,6 @@ void run_fof(const Process& process, const FofTask& task) {
   find_groups(process.threads, trees.points(),
               {Distances(inputs).radius_in_tree(task.link), task.min_members}, begin, write,
               {reinterpret_cast<std::int64_t*>(numbers), rows});
-}
-
-void run_match(const Process& process, const MatchTask& task) {
-  check_length("--radius", task.radius);
-  const OpenedInputs inputs = open_inputs(task.points, task.references, task.input);
-  const Distances distances(inputs);
-  const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
-  const ResidentMatches matches(process.threads, trees.points(),
-                                trees.has_references() ? &trees.references() : nullptr,
-                                distances.radius_in_tree(task.radius));
-  std::byte* const output = process.make_table(matches.size(), match_columns(distances), {}).data();
-  const OutputTable::Sink copy = [&](std::uint64_t first, std::span<std::byte> rows) {
-    std::ranges::copy(rows, output + first * sizeof(Row));
-  };
-  matches.list(std::bind_front(&Distances::for_user, &distances),
-               [&](std::uint64_t first, auto some) { write_rows(first, some, copy); });
 }
 
 PairTotals run_pairs(const Process& process, const PairsTask& task) {

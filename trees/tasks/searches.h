@@ -58,9 +58,14 @@ struct MatchTask {
   /// Without a name, each pair of two different points comes once, with the lower row first.
   PointInput references;
   double radius = 0;
-  /// Gets `row`, `reference_row` and `distance`: by row, and then nearest first.
+  /// Gets `row`, `reference_row` and `distance`: by row, and then nearest first. The columns that
+  /// the inputs `keep` follow, those of the references as reference_NAME.
   Destination output;
   InputOptions input;
+  /// Lists only each point's nearest match, which without references may have a lower row. With
+  /// `unmatched`, a point that has none gets a row too. Both are off since they answer another
+  /// question: turn them on to give each source its counterpart (journal/joins.md).
+  bool nearest = false, unmatched = false;
 };
 
 struct MatchOutcome {

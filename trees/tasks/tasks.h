@@ -16,7 +16,8 @@ struct KnnTask {
   PointInput references;
   int k = 8;
   bool kth_only = false;
-  /// Gets `ids` and `distances`, nearest first, in the order of the queries.
+  /// Gets `ids` and `distances`, nearest first, in the order of the queries. The columns that the
+  /// inputs `keep` follow, as for MatchTask.
   Destination output;
   InputOptions input;
 };

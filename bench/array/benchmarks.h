@@ -46,6 +46,8 @@ struct MixedOptions {
   uint64_t seed = 1;
   double array_over_cache = 1.8;
   double seconds = 20;
+  /// The last machine falls silent for good in the last round.
+  bool loses_machine = false;
 };
 Figures mixed(Job& job, const MixedOptions& options);
 

@@ -3,6 +3,7 @@
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
+#include "bench/array/loss_trace.h"
 #include "bench/measure/latencies.h"
 #include "bench/measure/stopwatch.h"
 #include "bench/measure/usage.h"
@@ -51,7 +52,7 @@ class Round {
         window_(std::min(own_.size(), job.cache_bytes() / job.block_bytes() / 2)),
         window_start_((round - 1) * window_ / 10) {}
 
-  void run(Phase& phase, double seconds) {
+  void run(Phase& phase, double seconds, std::optional<LossTrace>& trace) {
     const Stopwatch watch;
     Latencies latencies;
     int64_t checkouts = 0;
@@ -67,7 +68,9 @@ class Round {
       coming_.pop_front();
       const double now = watch.seconds();
       latencies.record(now - std::exchange(before, now));
+      if (trace) trace->note_request();
     }
+    if (trace) trace->contribute(phase);
     phase.sum("checkouts", checkouts);
     phase.sum("refused", refused);
     latencies.contribute(phase, "latencies");
@@ -117,6 +120,9 @@ Figures mixed(Job& job, const MixedOptions& options) {
   const auto blocks = static_cast<uint64_t>(options.array_over_cache *
                                             static_cast<double>(blocks_in_all_caches(job)));
   if (blocks == 0) throw UsageError("--array-over-cache leaves the array without a block");
+  const bool was_restarted = job.was_under_way();
+  if (options.loses_machine && !was_restarted && job.machines() < 3)
+    throw UsageError("--lose-machine needs three machines, so that two are left");
   const Words array = create(job, "bench-mixed", blocks);
   const Stopwatch loading;
   write_own_blocks(job, array, [&](std::span<uint64_t> words, uint64_t first) {
@@ -127,19 +133,23 @@ Figures mixed(Job& job, const MixedOptions& options) {
   Totals totals;
   Latencies latencies;
   Figures rates = Figures::array();
+  Figures of_loss = Figures::object();
   const Stopwatch watch;
   const auto rounds = static_cast<uint64_t>(std::ceil(options.seconds / kSecondsPerSync));
   for (uint64_t round = 1; round <= rounds; ++round) {
     const Stopwatch lap;
     const double cpu_before = cpu_seconds();
+    const double seconds = options.seconds / static_cast<double>(rounds);
+    std::optional<LossTrace> trace;
+    if (options.loses_machine && round == rounds && !was_restarted) trace.emplace(job, seconds);
     const Results results = job.phase("mixed", [&](Phase& phase) {
       const CounterWatch counters(job);
-      Round(job, array, options.seed, round)
-          .run(phase, options.seconds / static_cast<double>(rounds));
+      Round(job, array, options.seed, round).run(phase, seconds, trace);
       counters.contribute(phase, kCounters);
       phase.sum("cpu_us", std::llround(1e6 * (cpu_seconds() - cpu_before)));
       phase.max("rss", std::max(peak_rss_bytes(), job.cache_bytes()) - job.cache_bytes());
     });
+    if (options.loses_machine && round == rounds) of_loss = LossTrace::figures_of(results);
     add_sums(totals, results, kCounters);
     add_sums(totals, results, kRoundSums);
     totals["rss"] = static_cast<double>(results.integer("rss"));
@@ -148,22 +158,25 @@ Figures mixed(Job& job, const MixedOptions& options) {
   }
   const double seconds = watch.seconds();
   array.drop();
-  return {{"blocks", blocks},
-          {"load_seconds", load_seconds},
-          {"seconds", seconds},
-          {"checkouts_per_s", totals["checkouts"] / seconds},
-          {"checkouts_per_s_by_round", rates},
-          {"hit_rate", 1 - (totals["loads"] + totals["part_fetches"]) / totals["checkouts"]},
-          {"p50_us", latencies.quantile_seconds(0.5) * 1e6},
-          {"p99_us", latencies.quantile_seconds(0.99) * 1e6},
-          {"peer_fetches_per_s", totals["peer_fetches"] / seconds},
-          {"part_fetches_per_s", totals["part_fetches"] / seconds},
-          {"network_bytes_per_checkout", totals["network_bytes"] / totals["checkouts"]},
-          {"cpu_us_per_checkout", totals["cpu_us"] / totals["checkouts"]},
-          {"sync_seconds", seconds - options.seconds},
-          {"disk_reads_per_s", totals["disk_reads"] / seconds},
-          {"refused_per_s", totals["refused"] / seconds},
-          {"rss_over_cache_mib", totals["rss"] / (1 << 20)}};
+  Figures figures{
+      {"blocks", blocks},
+      {"load_seconds", load_seconds},
+      {"seconds", seconds},
+      {"checkouts_per_s", totals["checkouts"] / seconds},
+      {"checkouts_per_s_by_round", rates},
+      {"hit_rate", 1 - (totals["loads"] + totals["part_fetches"]) / totals["checkouts"]},
+      {"p50_us", latencies.quantile_seconds(0.5) * 1e6},
+      {"p99_us", latencies.quantile_seconds(0.99) * 1e6},
+      {"peer_fetches_per_s", totals["peer_fetches"] / seconds},
+      {"part_fetches_per_s", totals["part_fetches"] / seconds},
+      {"network_bytes_per_checkout", totals["network_bytes"] / totals["checkouts"]},
+      {"cpu_us_per_checkout", totals["cpu_us"] / totals["checkouts"]},
+      {"sync_seconds", seconds - options.seconds},
+      {"disk_reads_per_s", totals["disk_reads"] / seconds},
+      {"refused_per_s", totals["refused"] / seconds},
+      {"rss_over_cache_mib", totals["rss"] / (1 << 20)}};
+  figures.update(of_loss);
+  return figures;
 }
 
 }  // namespace epocharray::bench

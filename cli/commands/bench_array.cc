@@ -135,6 +135,10 @@ Action define_bench_mixed(CLI::App& app) {
   add_positive_option(app, "--seconds", options->seconds, "How long to measure");
   add_positive_option(app, "--array-over-cache", options->array_over_cache,
                       "The array's size, as a multiple of the caches");
+  // This gains the figures of a failure. It is off since the others are then those of fewer
+  // machines. Use it after a change to suspicion or recovery (journal/slowest-requests.md).
+  app.add_flag("--lose-machine", options->loses_machine,
+               "The last machine falls silent amid the traffic; report the slowest requests");
   app.footer("Example: epocharray bench mixed --workers 4 --seconds 30");
   return benchmark(app, {.workers = 16, .machines = 4, .cache_bytes = 128 * kMiB}, options,
                    bench::mixed);

@@ -26,6 +26,16 @@ def test_a_benchmark_checks_its_answers_and_reports(start, arguments, keys):
     assert figures["ok"] and set(keys.split()) <= set(figures)
 
 
+def test_mixed_reports_the_requests_at_a_loss(start):
+    words = "bench", "mixed", "--lose-machine", "--seconds", 2, "--cache", "8MiB", "--json"
+    job = start(*words, "--workers", 3, "--machines", 3, "--failure-timeout", 2).succeeds()
+    figures = job.result()
+    assert "rolling back" in job.stderr and "seconds_to_old_pace" in figures
+    assert figures["longest_checkout_seconds"] * 1e6 > figures["p99_at_loss_us"] > 0
+    refused = start(*words, "--workers", 2, "--machines", 2)
+    assert refused.wait() != 0 and "three machines" in refused.stderr
+
+
 def test_a_benchmark_refuses_an_array_without_blocks(start):
     refused = start("bench", "mixed", "--array-over-cache", 1e-5, "--seconds", 0.1, *SMALL)
     assert refused.wait() != 0 and "without a block" in refused.stderr

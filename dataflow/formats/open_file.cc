@@ -51,6 +51,7 @@ class InputStamp {
 
   std::vector<std::string> paths_;
   std::uint64_t stamp_;
+  bool joins_job_;
   std::uint64_t saved_digest_ = 0;
   bool compares_pieces_ = false, checks_contents_ = false;
   std::optional<ClusterSize> cluster_;
@@ -150,7 +151,7 @@ std::uint32_t digest_of_name(const std::string& path) {
 }
 
 InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
-    : paths_(std::move(paths)), stamp_(stamp_of(paths_)) {
+    : paths_(std::move(paths)), stamp_(stamp_of(paths_)), joins_job_(job.was_under_way()) {
   std::int64_t digest = digest_of(paths_);
   const std::string first_rank = fmt::format("first_rank.{:x}", stamp_);
   const Results saved = job.phase("stamp the input", [&](Phase& phase) {
@@ -210,6 +211,11 @@ InputStamp::InputStamp(Job& job, std::vector<std::string> paths)
 }
 
 void InputStamp::throw_changed() const {
+  if (joins_job_) {
+    throw UsageError(describe() +
+                     " has changed, or is not the input of the job that this host would join: give "
+                     "it the file that the job began with");
+  }
   throw UsageError(describe() +
                    " has changed, or is not the input of the run that it continues: start again "
                    "with --start-over");

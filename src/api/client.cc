@@ -679,8 +679,16 @@ void Client::leave_after(const std::function<void()>& steps) {
   leave();
 }
 
+bool Client::is_catching_up_with_other_hosts() {
+  if (runtime_.settings().launcher_port == 0 || !rank_info_.was_under_way || has_committed_)
+    return false;
+  return runtime_.enter(
+      [&](Worker& worker) { return !replay_.is_past_saved_phases(phases_of(worker)); });
+}
+
 void Client::fail_job(const std::string& message) {
   rules_.note_leaving();
+  if (!failure_ && is_catching_up_with_other_hosts()) return;
   const Cause cause = failure_.value_or(Cause{
       ErrorKind::job_failed, fmt::format("worker {}: {}", runtime_.settings().name, message)});
   if (failure_) report_failure(cause.message);

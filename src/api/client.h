@@ -221,6 +221,9 @@ class Client {
   void make_setup();
   void save_edits_at_end();
   void fail_if_end_had_other_ranks();
+  /// Whether this process is replaying what the job's other hosts have got past. An error is then
+  /// this host's own, as for a missing file: its launcher fails, and the others only see it go.
+  bool is_catching_up_with_other_hosts();
   /// Calls a method of `told_ranks_`.
   auto with_told_ranks(const auto& method) {
     const std::lock_guard lock(rank_info_mutex_);

@@ -1,6 +1,7 @@
 #include "launcher/supervisor.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -279,6 +280,9 @@ Task<> Supervisor::keep_running(Worker& worker) {
     const bool again = handle_exit(worker, program_exit);
     worker.pid = 0;
     if (!again) break;
+    // Outside its wrapper's process group, a paused program would keep its folder locked.
+    if (const Descriptor& program = worker.heard.detached_program)
+      syscall(SYS_pidfd_send_signal, program.get(), SIGKILL, nullptr, 0);
     const int doublings = std::min(worker.restarts++, kMaxRestartDoublings);
     co_await sleep(loop_, kRestartDelay * (1 << doublings));
     if (job_left_) break;
@@ -448,6 +452,7 @@ void Supervisor::on_report(Worker& worker, std::string_view line) {
     case Report::Kind::lease_holder:
       if (worker.lease_holders.size() == kLeaseHoldersKept) worker.lease_holders.pop_front();
       worker.lease_holders.push_back(LeaseHolder::parse(report->text));
+      if (heard.program != worker.pid) heard.detached_program = worker.lease_holders.back().open();
       break;
     case Report::Kind::running:
       for (Worker& each : workers_)

@@ -13,8 +13,9 @@
 
 namespace epocharray {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenPromise, id, coordinator, number_before)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostRecord, number, promises, binding, ending,
-                                                folder_id, once_listed)
+                                                folder_id, once_listed, open_promise)
 
 namespace {
 

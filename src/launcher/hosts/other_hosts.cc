@@ -217,15 +217,22 @@ Task<OtherHosts::Survey> OtherHosts::ask(std::vector<std::string> hosts) {
     return host != settings_.host && find_host(answers, host) == nullptr && !env_.has_refused(host);
   });
   size_t in_reach = hosts.size() - survey.silent.size();
+  const std::string& rack = settings_.rack;
+  std::set<std::string> other_racks;
+  for (const EtcdMember& member : agent_.binding().members)
+    other_racks.insert(member.rack.empty() ? member.host : member.rack);
+  other_racks.erase(rack);
+  const bool can_spare_rack = !rack.empty() && other_racks.size() >= 2;
   for (const LauncherStatus& one : answers) {
     if (!shares_ledger(one)) continue;
     if (one.is_at_work && one.host != settings_.host) survey.at_work = one.host;
-    in_reach -= std::ranges::any_of(answers, [&](const LauncherStatus& other) {
-      return shares_ledger(other) && has_gone_on_without(other, one) &&
-             !deny_a_quorum(answers, other.binding);
-    });
+    const bool is_rack_mate = can_spare_rack && one.rack == rack && one.host != settings_.host;
+    in_reach -= is_rack_mate || std::ranges::any_of(answers, [&](const LauncherStatus& other) {
+                  return shares_ledger(other) && has_gone_on_without(other, one) &&
+                         !deny_a_quorum(answers, other.binding);
+                });
   }
-  // One machine commits nothing, and the job can't do without several at once.
+  // One machine or rack commits nothing, and the job can't do without several at once.
   survey.may_go_on_unheard = survey.silent.size() >= 2 && in_reach == 1;
   co_return survey;
 }

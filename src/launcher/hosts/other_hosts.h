@@ -38,7 +38,7 @@ class OtherHosts final : public Supervisor::RestOfJob {
   struct Survey {
     std::string at_work;  ///< A host whose workers are running the job, if any says so.
     std::vector<std::string> silent;
-    /// The silent hosts may be running the job, having lost the others one at a time.
+    /// The silent hosts may be running the job, having lost the others one rack or host at a time.
     bool may_go_on_unheard = false;
   };
   Task<Survey> ask(std::vector<std::string> hosts);

@@ -13,6 +13,7 @@
 #include "base/switches.h"
 #include "checkpoint/format/names.h"
 #include "epocharray/errors.hpp"
+#include "launcher/link/file_systems.h"
 #include "launcher/link/store_folder.h"
 #include "platform/disk/other_writers.h"
 
@@ -177,7 +178,10 @@ void check_has_no_checkpoints(const fs::path& dir) {
 void check_disk_is_own(const fs::path& folder, const std::string& self,
                        const std::vector<std::string>& hosts) {
   for (const std::string& host : hosts) {
-    if (host == self || !has_had_a_launcher(folder.parent_path() / host)) continue;
+    const fs::path other = folder.parent_path() / host;
+    if (host == self || !has_had_a_launcher(other)) continue;
+    // This host may have had that name. On a network, another host's lock may not show.
+    if (!has_workers_data(other) && !is_in_use(other) && !is_on_network(other)) continue;
     throw UsageError(fmt::format(
         "{} has the folder of the host {} too, so both copies of each block would be lost with one "
         "disk or file server. Give --dir a folder on each host's own disk, or add --shared-disk if "

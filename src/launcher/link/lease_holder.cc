@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -30,6 +31,11 @@ LeaseHolder LeaseHolder::parse(const std::string& text) {
 
 std::string LeaseHolder::text() const {
   return fmt::format("{} {} {}", process, pid, pid_namespace);
+}
+
+Descriptor LeaseHolder::open() const {
+  if (pid <= 0 || pid_namespace == 0 || pid_namespace != own_pid_namespace()) return {};
+  return Descriptor(int(syscall(SYS_pidfd_open, pid, 0)));
 }
 
 bool LeaseHolder::has_ended() const {

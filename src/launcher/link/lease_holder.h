@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/files.h"
+
 namespace epocharray {
 
 /// The end of the launcher's child is no proof: the child may be a script, whose program lives on.
@@ -17,6 +19,8 @@ struct LeaseHolder {
 
   /// False whenever there is a doubt, as for a process in another pid namespace.
   bool has_ended() const;
+  /// A pidfd for it. None for a process in another pid namespace, or before Linux 5.3.
+  Descriptor open() const;
 
   uint64_t process = 0;  ///< Its id in the ledger.
   pid_t pid = 0;

@@ -160,6 +160,8 @@ Reconfiguration Controller::plan() {
   warn_of_broken_hosts(members);
   const Duration timeout = timeout_for_voter();
   const std::vector<std::string> spares = find_spares();
+  for (MemberHealth& each : members)
+    each.has_successor = !spares.empty() && !has_failed_before(spares[0]);
   const Reconfiguration change =
       plan_reconfiguration(members, spares, timeout,
                            spares.empty() ? "" : hosts_.at(spares[0]).rack, status_.wants_seven);

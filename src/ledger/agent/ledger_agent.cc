@@ -42,7 +42,7 @@ bool comes_before(const LauncherStatus& one, const LauncherStatus& other) {
 
 /// Whether that launcher would coordinate an opening, if none before it did.
 bool may_coordinate(const LauncherStatus& launcher) {
-  return launcher.offer_id != 0 && launcher.busy;
+  return launcher.offer_id != 0 && launcher.busy && !launcher.gives_way;
 }
 
 bool is_opening(const LauncherStatus& launcher) {
@@ -155,6 +155,7 @@ LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
   LauncherStatus status = self_;
   if (self_.offer_id != 0) status.callers = callers_.stores(loop_.now());
   status.age_ms = age() / 1ms;
+  status.gives_way = next_try_ > loop_.now() + kIdlePoll;
   if (member_) status.member = member_->state();
   if (poll.with_offer && self_.offer_id != 0) status.offer = opener_.offer(poll.whole_disk);
   if (poll.with_list) status.listed = options_.hosts;
@@ -247,6 +248,7 @@ std::vector<std::string> LedgerAgent::a_few_hosts() {
   const size_t order = self_.order;
   std::vector<std::string> hosts{options_.self, listed[order % seeds]};
   if (!proposer_.empty()) hosts.push_back(proposer_);
+  if (record_.open_promise.id != 0) hosts.push_back(record_.open_promise.coordinator);
   if (order > 0) hosts.push_back(listed[order - 1]);
   for (size_t i = 0; i < seeds && order < seeds; ++i) hosts.push_back(listed[i]);
   for (size_t i = 1; i < kNeighbours; ++i) hosts.push_back(listed[(order + i) % listed.size()]);
@@ -395,6 +397,10 @@ Task<> LedgerAgent::search() {
     self_.obstacle = first->obstacle;
     if (first->has_failed && options_.rebuild) co_return fail(first->obstacle);
   }
+  // Any other offer with a lower number would only hold up the next opening.
+  const LauncherStatus* at_work = with_newest_ledger(answers, store);
+  if (at_work != nullptr && at_work->binding.number < record_.number)
+    opener_.take_back_abandoned_promise(answers);
   look_for_ledger(answers, store);
   if (should_coordinate(answers)) co_await coordinate(store);
 }
@@ -409,7 +415,7 @@ Task<> LedgerAgent::take_part_in_opening() try {
     if (answers.empty() || self_.state != State::searching || is_held_by_another_copy(answers))
       co_return;
     const LauncherStatus& coordinator = answers.front();
-    opener_.promise(coordinator.proposal);
+    opener_.promise(coordinator.proposal, coordinator.host);
     const bool is_made =
         coordinator.binding.ledger != 0 && coordinator.binding.opening == self_.promised.first;
     if (is_made) aim_at(coordinator.binding);
@@ -518,8 +524,12 @@ Task<> LedgerAgent::coordinate(uint64_t store) {
   // Hosts that have given up for the same reason are not what this one is waiting for.
   if (!plan->record && !hears_of_ledger && loop_.now() >= refusal_stands_until_)
     self_.obstacle = describe(*plan);
-  if (is_due(*plan, offering) && missed_hosts_.size() == missed && !awaits_promised_ledger())
-    co_await open(*plan);
+  if (!is_due(*plan, offering) || missed_hosts_.size() != missed || awaits_promised_ledger())
+    co_return;
+  fellow_openers_.clear();
+  for (size_t index = 0; index < std::min(offering.size(), kSeedHosts); ++index)
+    fellow_openers_.push_back(offering[index].host);
+  co_await open(*plan);
 }
 
 /// Returns the hosts of `store`, or of any if that is 0, which have called those that gave the
@@ -665,6 +675,8 @@ Task<> LedgerAgent::check_ledger() {
   if (workers_.is_job_over() || (is_answering && workers_.are_running())) co_return;
   std::vector<std::string> asked = a_few_hosts();
   if (!is_answering) std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
+  if (created_ledger_at_ && !has_given_way_)
+    std::ranges::copy(fellow_openers_, std::back_inserter(asked));
   const Answers answers = co_await ask(asked);
   if (workers_.is_job_over()) co_return;
   if (self_.state == State::waiting && is_held_by_another_store(self_.store)) co_return;
@@ -842,6 +854,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
   HostRecord joined = record_;
   joined.number = binding.number;
   joined.binding = binding;
+  joined.open_promise = {};
   if (binding.ledger != record_.binding.ledger) joined.once_listed.clear();
   joined.once_listed.insert(options_.hosts.begin(), options_.hosts.end());
   env_.save(joined);
@@ -859,7 +872,7 @@ void LedgerAgent::bind(const LedgerBinding& binding) {
       loop_, env_,
       Controller::Setup{binding.ledger, 0, options_.failure_timeout, options_.hosts, known_hosts_,
                         options_.open_ports_command, self_, options_.adapts_timeouts},
-      [this] { return reading_.has_value(); },
+      [this] { return reading_ ? &reading_->status : nullptr; },
       [this](const std::string& host) { return workers_.have_found_slow(host); });
 }
 

@@ -191,6 +191,8 @@ class LedgerAgent {
   /// Sentences for the obstacle. Empty until a try to make a ledger has failed.
   std::string failure_to_create_;
   std::optional<Time> created_ledger_at_;
+  /// A few hosts of its last own opening, which tell whether they can reach that ledger.
+  std::vector<std::string> fellow_openers_;
   bool has_given_way_ = false;
 
   /// A ledger that other hosts belong to. This host joins it only when the ledger itself answers.

@@ -61,6 +61,13 @@ struct LedgerBinding {
   bool operator==(const LedgerBinding&) const = default;
 };
 
+/// A host's latest promise, until it joins a ledger.
+struct OpenPromise {
+  uint64_t id = 0;
+  std::string coordinator;
+  uint64_t number_before = 0;  ///< Of the HostRecord.
+};
+
 /// What a host must remember besides its workers' disks. It is kept as ledger.json.
 struct HostRecord {
   /// The host serves no job whose opening has a lower number.
@@ -75,6 +82,7 @@ struct HostRecord {
   uint64_t folder_id = 0;
   /// Its --hosts in that ledger, and at each promise since. The store may have moved to those.
   std::set<std::string> once_listed;
+  OpenPromise open_promise;
 };
 
 /// The number of an opening, and an epoch of its ledger.
@@ -129,6 +137,10 @@ struct LauncherStatus {
   Proposal proposal;
   /// The ids of the last opening that it has promised itself to, and of the offer that it had then.
   std::pair<uint64_t, uint64_t> promised;
+  /// Its last ledger was of no use, so for a while it leaves the next opening to others.
+  bool gives_way = false;
+  /// The ids of its latest own openings that have not taken effect, and never will.
+  std::vector<uint64_t> abandoned;
   /// In words for the operator, why it is not ready. If it has failed, why it never will be.
   std::string obstacle;
   bool has_failed = false;

@@ -14,6 +14,7 @@ constexpr Duration kTimeToSendOffer = 10s;
 /// Each host reads the proposal, and writes a file durably.
 constexpr Duration kTimeToPromise = 10s;
 constexpr Duration kPromisePoll = 20ms;
+constexpr size_t kAbandonedKept = 8;
 
 using Names = std::set<std::string>;
 
@@ -48,6 +49,7 @@ void Opener::make_offer() {
   if (self_.store == 0) record_ = {.binding = record_.binding};
   if (record_.folder_id == 0) record_.folder_id = self_.offer_id;
   record_.number = std::max(record_.number, recorded);
+  if (recorded > record_.open_promise.number_before) record_.open_promise = {};
   std::erase_if(record_.promises, [&](const Proposal& each) { return each.number < recorded; });
 }
 
@@ -91,9 +93,10 @@ bool Opener::is_of_another_copy(const LedgerBinding& ledger) const {
          ledger.opening != self_.promised.first;
 }
 
-void Opener::promise(const Proposal& proposal) {
+void Opener::promise(const Proposal& proposal, const std::string& coordinator) {
   if (self_.offer_id == 0 || proposal.number <= record_.number) return;
   HostRecord promising = record_;
+  promising.open_promise = {proposal.id, coordinator, record_.number};
   promising.number = proposal.number;
   promising.once_listed.insert(listed_.begin(), listed_.end());
   if (proposal.witnesses.contains(self_.host)) {
@@ -107,6 +110,21 @@ void Opener::promise(const Proposal& proposal) {
   env_.save(promising);
   record_ = std::move(promising);
   self_.promised = {proposal.id, std::exchange(self_.offer_id, loop_.random() | 1)};
+}
+
+/// The promise stays in the list, where it can only raise a doubt.
+void Opener::take_back_abandoned_promise(const std::vector<LauncherStatus>& answers) {
+  const OpenPromise open = record_.open_promise;
+  const LauncherStatus* coordinator = find_host(answers, open.coordinator);
+  if (self_.offer_id == 0 || coordinator == nullptr ||
+      std::ranges::count(coordinator->abandoned, open.id) == 0)
+    return;
+  HostRecord freed = record_;
+  freed.number = open.number_before;
+  freed.open_promise = {};
+  env_.save(freed);
+  record_ = std::move(freed);
+  self_.offer_id = loop_.random() | 1;
 }
 
 Task<> Opener::fetch(std::vector<std::string> hosts, LedgerEnv::PollOptions options) {
@@ -181,10 +199,14 @@ Task<std::optional<Proposal>> Opener::propose(wire::LedgerRecord record) {
   self_.proposal = proposal;
   const Finally end([this] { self_.proposal = {}; });
   const bool have_all_promised = co_await gather_promises();
-  if (!have_all_promised || self_.offer_id != own_offer) co_return std::nullopt;
+  if (!have_all_promised || self_.offer_id != own_offer) {
+    if (self_.abandoned.size() == kAbandonedKept) self_.abandoned.erase(self_.abandoned.begin());
+    self_.abandoned.push_back(proposal.id);
+    co_return std::nullopt;
+  }
   // Its own promise comes last. One for an opening that fails would keep this host out of another
   // that takes effect meanwhile, with a lower number.
-  promise(proposal);
+  promise(proposal, self_.host);
   co_return proposal;
 }
 

@@ -28,7 +28,10 @@ class Opener {
   /// Whether, by the offer that stands, only one of this host and that ledger has a copy's folders.
   bool is_of_another_copy(const LedgerBinding& ledger) const;
   /// Does nothing unless an offer stands, and this host has promised no such number before.
-  void promise(const Proposal& proposal);
+  void promise(const Proposal& proposal, const std::string& coordinator);
+  /// Takes the latest promise back if its coordinator answers that it has abandoned that opening.
+  /// The promise would keep this host out of an older ledger that the others go on with.
+  void take_back_abandoned_promise(const std::vector<LauncherStatus>& answers);
 
   /// Plans from the offers of these launchers. Nothing if one of them did not send its offer.
   /// Throws as `plan_opening` does.

@@ -18,12 +18,12 @@ constexpr Duration kHangTimeout = 20s;
 }  // namespace
 
 OwnMember::OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-                     std::function<bool()> ledger_answers, IsSlow is_slow)
+                     LastStatus last_status, IsSlow is_slow)
     : loop_(loop),
       env_(env),
       setup_(setup),
       self_(setup.self),
-      ledger_answers_(std::move(ledger_answers)) {
+      last_status_(std::move(last_status)) {
   scope_.spawn(watch_forever());
   scope_.spawn(compare_forever());
   scope_.spawn(resign_while_slow(std::move(is_slow)));
@@ -63,7 +63,7 @@ void OwnMember::note_probe(const std::optional<EtcdApi::Probe>& probe) {
 
   // A member may be silent because it is waiting for a quorum. But if the ledger answers, there is
   // a quorum, and so a member that stays silent has hung.
-  if (probe || !ledger_answers_() || env_.member_state() != MemberState::started)
+  if (probe || last_status_() == nullptr || env_.member_state() != MemberState::started)
     answered_at_ = loop_.now();
   if (loop_.now() - answered_at_ >= kHangTimeout) replace("does not answer");
 }
@@ -122,12 +122,19 @@ Task<> OwnMember::compare() {
   }
 }
 
-/// A member that fails a checksum needs no other's word.
+/// A member that fails a checksum needs no other's word. But while the others are no quorum without
+/// it, it keeps its vote for as long as a new voter may take.
 Task<> OwnMember::check_checksums() {
   const LedgerBinding binding = self_.binding;
   if (state() == MemberState::none) co_return;
   const std::optional<LedgerEnv::Sample> own = co_await env_.sample(self_.host, binding.ledger, 0);
-  if (own && !own->is_intact && self_.binding == binding) replace("has a changed value");
+  if (!own || own->is_intact || self_.binding != binding) co_return;
+  if (damaged_since_.first != binding.member_id) damaged_since_ = {binding.member_id, loop_.now()};
+  const ClusterStatus* status = last_status_();
+  const bool is_needed = (status == nullptr || status->tolerance < 1) &&
+                         !other_voters(binding.members, self_.host).empty();
+  if (!is_needed || loop_.now() >= damaged_since_.second + kTimeToStart)
+    replace("has a changed value");
 }
 
 /// Whether a quorum of the voters, without this host's, have the same database as that on `host`.

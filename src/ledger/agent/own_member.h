@@ -11,9 +11,11 @@ class OwnMember {
  public:
   using IsSlow = std::function<bool(const std::string& host)>;
 
-  /// `ledger_answers` says whether the launcher's last call to any member has succeeded.
-  OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup,
-            std::function<bool()> ledger_answers, IsSlow is_slow);
+  /// The ledger's status, or null if the launcher's last call to its members has failed.
+  using LastStatus = std::function<const ClusterStatus*()>;
+
+  OwnMember(Loop& loop, LedgerEnv& env, const Controller::Setup& setup, LastStatus last_status,
+            IsSlow is_slow);
 
   MemberState state() const;
 
@@ -31,10 +33,12 @@ class OwnMember {
   LedgerEnv& env_;
   Controller::Setup setup_;
   const LauncherStatus& self_;
-  const std::function<bool()> ledger_answers_;
+  const LastStatus last_status_;
   /// The id of the member, if its latest probe has found a leader.
   uint64_t healthy_id_ = 0;
   Time answered_at_ = loop_.now();
+  /// When the member first failed a checksum, with its id.
+  std::pair<uint64_t, Time> damaged_since_{};
   std::optional<Controller> controller_;
   Scope scope_;
 };

@@ -92,7 +92,8 @@ Reconfiguration plan_reconfiguration(std::span<const MemberHealth> members,
                 learner->member);
   }
   if (may_remove) return next(must_remove ? Step::remove : Step::wait, down->member);
-  if (leaver != nullptr && down == nullptr && staying > 0 && (voters > 3 || !can_grow))
+  if (leaver != nullptr && down == nullptr && staying > 0 &&
+      (voters > (leaver->has_successor ? 4 : 3) || !can_grow))
     return next(Step::remove, leaver->member);
   if (spread.has_one_too_many()) return next(Step::remove, spread.crowded());
   return can_grow && !spares.empty() ? next(Step::add, {.host = spares[0]}) : next(Step::none);

@@ -21,6 +21,8 @@ struct MemberHealth {
   /// Its host is being drained.
   bool is_leaving = false;
   bool leads = false;
+  /// For a leaver: a spare host has not yet failed to start a member.
+  bool has_successor = false;
 };
 
 struct Reconfiguration {
@@ -45,7 +47,8 @@ struct Reconfiguration {
 ///
 /// A silent voter may only be paused. If it were removed from three, and another voter were then
 /// lost, the quorum would be gone for good. So it is removed only once a fourth has a vote. So is
-/// a voter that is leaving, unless no other host could take its place.
+/// a voter that is leaving, unless no other host could take its place. It even waits for a fifth:
+/// if the leader died just as the leaver has ended, the two others might not know of the removal.
 ///
 /// If a rack has three of five voters, and the first spare's rack has at most one, a sixth is added
 /// there, and then one of the three is removed.

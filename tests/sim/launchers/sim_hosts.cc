@@ -280,6 +280,11 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     if (binding.members != folder_.record.binding.members)
       log(LogLevel::warning,
           fmt::format("{:04x} has members {}", uint16_t(binding.ledger), describe(binding)));
+    const OpenPromise& promise = record.open_promise;
+    if (promise.coordinator == host_.name) hosts_.openings_in_effect_.insert(promise.id);
+    if (record.number < folder_.record.number && folder_.disk.store() != 0 &&
+        hosts_.openings_in_effect_.contains(folder_.record.open_promise.id))
+      hosts_.report(host_.name + " has taken back its promise to an opening that took effect");
     folder_.record = record;
   }
 
@@ -513,6 +518,18 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     return true;
   }
 
+  /// Whether another root has swapped the record since it was read. A real root would then have
+  /// lost its view change, and no worker would prepare for it.
+  bool is_overtaken(const wire::LedgerRecord& record) const {
+    const LedgerBinding& binding = agent_->binding();
+    return std::ranges::any_of(hosts_.names(), [&](const std::string& host) {
+      const Member* member = hosts_.etcd().serving(host, host, binding.ledger);
+      const Entry* state = member == nullptr ? nullptr : member->files->applied;
+      return state != nullptr && state->record &&
+             state->record->commit_epoch() > record.commit_epoch();
+    });
+  }
+
   /// The hosts record the commit one after another, in any order, but only until a quorum has.
   Task<bool> confirm(wire::LedgerRecord record) {
     const Quorums quorums(record.commit_machines());
@@ -574,7 +591,7 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     }
     const size_t machines = generation_.second;
     const auto record = std::make_shared<wire::LedgerRecord>(*state->record);
-    if (!prepare(*record)) co_return;
+    if (is_overtaken(*record) || !prepare(*record)) co_return;
     const uint64_t epoch = record->commit_epoch();
     const std::function<bool(Entry&)> swap = [&](Entry& entry) {
       return std::exchange(entry.record, record)->commit_epoch() + 1 == epoch;

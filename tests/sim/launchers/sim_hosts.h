@@ -130,6 +130,7 @@ class Hosts {
   std::map<std::string, Host> hosts_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::set<std::string> drained_;
+  std::set<uint64_t> openings_in_effect_;
   EtcdModel etcd_;
   std::array<Store, 2> stores_;
   uint64_t losses_ = 0;

@@ -63,6 +63,6 @@ Of 100,000 seeds, 73 failed at 0.3.0. Those that were read:
 | Seeds | Cause | |
 |---|---|---|
 | 2778, 2877, 300001492. The verdicts of 61 fit this. | A launcher that still runs with the first list of two hosts opens the store. The job then waits for the other of the two, as documented. | The simulated operator now follows the printed advice. |
-| 400058868 | The simulator's stand-in for workers lets a root that was overtaken overwrite the winner's prepare. Real workers refuse that. | Open. Mending it moves the faults of many seeds, and two known ones then passed by chance. |
+| 400058868 | The simulator's stand-in for workers lets a root that was overtaken overwrite the winner's prepare. Real workers refuse that. | [Mended later](bugs/rare-seeds-of-the-simulators-stall.md) |
 | 400022165, 400053839 | Another job takes two of four hosts. An earlier job had the same list and another `--dir`, so the folders no longer tell the jobs apart. The launchers refuse the "two stores", and end just after the operator's restart. | Open |
-| 400012179 | A host has promised itself to an opening that was abandoned, with a higher number than the one that took effect. It stays out until the next opening. | Open. To take a promise back needs a new rule. |
+| 400012179 | A host has promised itself to an opening that was abandoned, with a higher number than the one that took effect. It stays out until the next opening. | [Mended later](bugs/rare-seeds-of-the-simulators-stall.md) |

@@ -12,4 +12,4 @@ The disks already had the two as drained, so the simulator then wiped them. The 
 
 **Test.** `Drains.LeaversAreNoWitnessesOfAnOpening` in tests/sim/directed/drains_test.cc.
 
-**Cost.** None. The wait in [job-waits-for-two-machines-that-are-back-empty](../../tests/known_bugs/job-waits-for-two-machines-that-are-back-empty) has another cause, and remains.
+**Cost.** None. The wait in [two other seeds](rare-seeds-of-the-simulators-stall.md) has another cause.

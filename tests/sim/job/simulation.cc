@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "checkpoint/format/heads.h"
+#include "ledger/record/drains.h"
 #include "ledger/record/quorum.h"
 #include "platform/disk/posix_folder.h"
 #include "sim/job/checkpoint_audit.h"
@@ -95,8 +96,11 @@ class Simulation {
     const wire::LedgerRecord& record = cluster_.oracle.ledger();
     std::set<MachineId> lost;
     for (const Node& node : cluster_.nodes) {
-      if (node.machine.is_gone || !node.lost_disks.empty()) lost.insert(node.machine.id);
-      if (!node.machine.is_gone && find_member(record, node.name) == nullptr) return false;
+      const Machine& machine = node.machine;
+      if (is_drained(record, fmt::format("m{}", static_cast<int>(machine.id)))) continue;
+      if (machine.is_gone || machine.has_rotten_manifest || !node.lost_disks.empty())
+        lost.insert(machine.id);
+      if (!machine.is_gone && find_member(record, node.name) == nullptr) return false;
     }
     // The workers' own word is not enough: they may have forgotten what their disks have.
     MachineNames sound;

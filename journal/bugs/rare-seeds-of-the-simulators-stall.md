@@ -1,0 +1,34 @@
+# A few seeds of the simulators ended in a stall
+
+Class H. None lost data, and none was seen on real hosts. A change moves a seed's faults, so each cause was traced on a build in which its seed still failed, and has a directed test in tests/sim/launchers/stalls_test.cc that failed before.
+
+## The launchers
+
+Of 100,000 seeds, 73 failed at 0.3.0. Most of those [were the simulated operator's fault](../openings-never-guess.md). Before the changes below, 1 of 30,000 new seeds failed.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 72000846, 500006723 | The host that makes the ledger is cut from etcd's ports. It should give way once two others have tried in vain, but it asked only the first eight listed hosts, which were down. | It asks up to eight hosts of its opening. |
+| The same, again | It did give way, but hosts after the eighth leave an opening to any earlier host that makes an offer. So it made the next ledger too. | Its status says that it gives way. |
+| 400012179 | A host had promised itself to an opening that was abandoned. The others went on with an older ledger, which that promise forbade. | A new rule, below |
+| 300008183 | [A drain from four voters to three](ledger-does-not-outlive-its-leaders-crash-in-a-drain.md) | |
+| 400014259, 400046179 | [A damaged one of two voters](damaged-member-beside-a-wiped-one-ends-the-ledger.md) | |
+| 400058868 | The stand-in for workers let a root that was overtaken overwrite the winner's prepare. A real one has lost its view change by then. | The stand-in looks at the ledger first. No check has changed. |
+| 400022165, 400053839 | Two jobs with the same list, on hosts that an earlier job has used with another `--dir`. The launchers rightly refuse "two stores", and end just after the simulated operator has looked. | None. These seeds no longer show it, and no new one has. |
+
+**Rule: a host takes a promise back only on its coordinator's word that the opening is abandoned.** An opening takes effect with the coordinator's own promise, which comes last. The process that gives up before that keeps the opening's id in its memory, and tells it.
+So no disk that was put back can say so falsely. The promise stays in the host's list, where it can only raise a doubt. If the coordinator has died too, the host still stays out until the next opening.
+The planted bug `launcher-kept-promise-is-taken-back` goes by the coordinator's silence about the opening. Seed 4 catches it, by a new check on each host's record. Without that check, 150 s of seeds did not: the quorums hide it until a second fault.
+
+## The workers
+
+These were traced at 0.3.0. In each the product was right, and the simulator's verdict wrong.
+
+| Seed | What happened | Why the verdict was wrong |
+|---|---|---|
+| 300020383 | Between two commits, one of three machines got an old disk, and another a rotten manifest. The third happened to have all the data, and waited. | One holder of three is no quorum. The verdict allows that wait if two machines have lost disks, but did not count a rotten manifest as a loss. It does now. |
+| 400158508 | Two of four machines were wiped, just after two others had been drained. | The same wait. The verdict wanted the drained machines to be members first. It now leaves them out. |
+| 400160439 | A sick machine was drained, and the program saw the retry as "a machine is being drained". | Only the words "is sick" counted as explained. The judge has since been replaced. |
+| 73000468 | [The simulated program sleeps after each missed error](../checks-0.4-stores.md), and passes the job's limit. | The seed no longer shows it. |
+
+With the mended verdict, the first two pass at 0.3.0 with the same traces.

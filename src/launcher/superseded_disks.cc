@@ -98,7 +98,7 @@ DiskStanding standing_of(const std::vector<Settings>& workers) try {
 }
 
 std::vector<fs::path> set_disks_aside(const std::vector<Settings>& workers) {
-  const std::vector<std::string> names(store::kFileNames.begin(), store::kFileNames.end());
+  const std::vector<std::string> names(store::kAllFileNames.begin(), store::kAllFileNames.end());
   const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
   const fs::path checkpoints = fs::absolute(Holdings(workers).folder_for(workers.front()));
   const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));

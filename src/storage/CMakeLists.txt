@@ -9,6 +9,7 @@ ea_library(store
   SOURCES store/block_table.cc store/folder_guard.cc store/frame.cc store/frozen_extents.cc store/inspect.cc
           store/manifest_recorder.cc store/manifest_writer.cc store/read_back.cc store/replay.cc
           store/chain_merging.cc store/delta_chains.cc store/delta_pages.cc store/page_index.cc store/page_reads.cc
+          store/page_sums.cc
           store/shadow_store.cc store/slot_pool.cc store/watched_disk.cc
   DEPENDS ea_codec ea_io absl::btree absl::flat_hash_map absl::function_ref
           protobuf::libprotobuf-lite)

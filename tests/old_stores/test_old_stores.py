@@ -64,6 +64,8 @@ def test_a_store_of_one_host_opens_whole(release, start, folder):
     job = start("run", "--dir", "store", *reader_of(arrays), env=ENVIRONMENT)
     check(job.succeeds(), arrays, folder)
     start("verify", "--dir", "store").succeeds()
+    for worker in folder.glob("store/*/worker-*"):  # An earlier release refuses such a head.
+        assert 6 in [(worker / f"manifest.{file}").read_bytes()[12] for file in (0, 1)]
 
 
 @each_release

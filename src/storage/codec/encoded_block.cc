@@ -35,7 +35,7 @@ struct Trailer {
   uint16_t columns = 0;
   CodecId codec = CodecId::bit_planes;
 };
-static_assert(sizeof(Trailer) == 8);
+static_assert(sizeof(Trailer) == kTrailerBytes);
 
 struct Description {
   Columns columns;
@@ -68,9 +68,8 @@ void write_description(const Description& description, void* into) {
   std::memcpy(into, &trailer, sizeof trailer);
 }
 
-/// Empty unless `encoded` is a compressed block whose description accounts for every byte.
-std::optional<Description> read_description(std::span<const std::byte> encoded,
-                                            size_t block_bytes) {
+/// Empty unless `encoded` ends as a compressed block does, and has room for its description.
+std::optional<Trailer> read_trailer(std::span<const std::byte> encoded, size_t block_bytes) {
   Trailer trailer;
   if (encoded.size() < sizeof trailer || encoded.size() >= block_bytes) return std::nullopt;
   std::memcpy(&trailer, encoded.last(sizeof trailer).data(), sizeof trailer);
@@ -79,7 +78,15 @@ std::optional<Description> read_description(std::span<const std::byte> encoded,
       encoded.size() < Shape::description_bytes(trailer.columns)) {
     return std::nullopt;
   }
-  Description description{{trailer.columns}, trailer.block_checksum};
+  return trailer;
+}
+
+/// Empty unless `encoded` is a compressed block whose description accounts for every byte.
+std::optional<Description> read_description(std::span<const std::byte> encoded,
+                                            size_t block_bytes) {
+  const std::optional<Trailer> trailer = read_trailer(encoded, block_bytes);
+  if (!trailer) return std::nullopt;
+  Description description{{trailer->columns}, trailer->block_checksum};
   Columns& columns = description.columns;
   const std::byte* bases = encoded.last(Shape::description_bytes(columns.count)).data();
   const size_t list_bytes = columns.count * kWordBytes;
@@ -134,9 +141,7 @@ std::optional<size_t> try_to_compress(std::span<const std::byte> block, std::spa
   return encoded.size();
 }
 
-/// A longer description would take too much memory for each block. The tail is then just the
-/// trailer, and the description is read with the tiles.
-constexpr size_t kLongestTailBytes = 2 * 16 * kWordBytes + sizeof(Trailer);
+static_assert(kLongestTailBytes == 2 * 16 * kWordBytes + sizeof(Trailer));
 
 size_t column_count(std::span<const std::byte> tail) {
   Trailer trailer;
@@ -205,9 +210,11 @@ bool expand(std::span<const std::byte> encoded, std::span<std::byte> block) {
 }
 
 std::span<const std::byte> tail_of(std::span<const std::byte> encoded, size_t block_bytes) {
-  const std::optional<Description> description = read_description(encoded, block_bytes);
-  if (!description) return {};
-  const size_t bytes = Shape::description_bytes(description->columns.count);
+  const std::optional<Trailer> trailer = read_trailer(encoded, block_bytes);
+  if (!trailer) return {};
+  const size_t bytes = Shape::description_bytes(trailer->columns);
+  const size_t tile_bytes = codec::kTileRows * trailer->columns * kWordBytes;
+  if (tile_bytes > block_bytes || encoded.size() < bytes + block_bytes % tile_bytes) return {};
   return encoded.last(bytes <= kLongestTailBytes ? bytes : sizeof(Trailer));
 }
 

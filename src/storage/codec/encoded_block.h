@@ -38,8 +38,13 @@ bool is_encoded_block(std::span<const std::byte> bytes, size_t block_bytes);
 
 // ---- Expanding only some bytes of a block
 
+/// A longer description would take too much memory for each block. The tail is then just the
+/// trailer, and the description is read with the tiles.
+constexpr size_t kLongestTailBytes = 136;
+constexpr size_t kTrailerBytes = 8;
+
 /// The last few words of an encoded block, which tell where any of its bytes lie. A block that is
-/// not compressed needs none.
+/// not compressed needs none. This looks at only the last `kTrailerBytes`.
 std::span<const std::byte> tail_of(std::span<const std::byte> encoded, size_t block_bytes);
 
 /// What is known of an encoded block before any of it is read.

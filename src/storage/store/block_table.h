@@ -80,8 +80,8 @@ struct Location {
   friend bool operator==(const Location&, const Location&) = default;
 };
 
-/// The longest chain of deltas that a block can have.
-constexpr size_t kMaxDeltas = 4;
+/// The longest chain of deltas that the format allows. Format 5 had at most four.
+constexpr size_t kMaxDeltas = 16;
 constexpr uint32_t kDeltaZones = 256;
 using Zones = std::bitset<kDeltaZones>;
 

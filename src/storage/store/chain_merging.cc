@@ -41,7 +41,7 @@ Task<bool> ShadowStore::record_replacements(BlockTable& fresh, uint64_t attempt)
 /// merge.
 bool ShadowStore::has_deltas_in_the_way(uint64_t wanted_bytes) const {
   return delta_pages_.deltas() > 0 && next_to_merge_ && !is_epoch_ending() &&
-         (bytes_of_blocks() + quota_.manifest_bytes + wanted_bytes > quota_.limit_bytes ||
+         (bytes_of_blocks() + quota_.other_bytes() + wanted_bytes > quota_.limit_bytes ||
           slots_.was_refused(wanted_bytes));
 }
 

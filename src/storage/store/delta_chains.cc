@@ -110,7 +110,7 @@ Task<bool> ShadowStore::read_bytes_of_chain(Chain chain, const IntervalSet& byte
 
 /// All reads begin, and so pin their pages, before this first waits.
 Task<bool> ShadowStore::lay_deltas_over(Task<bool> read_base, Chain chain, Buffer into) {
-  std::array<Buffer, kMaxDeltas> parts;
+  absl::InlinedVector<Buffer, 4> parts(chain.deltas.size());
   TaskGroup reads(loop_);
   for (size_t index = 0; index < chain.deltas.size(); ++index) {
     reads.spawn(read_parts(chain.deltas[index], parts.at(index)));
@@ -118,7 +118,7 @@ Task<bool> ShadowStore::lay_deltas_over(Task<bool> read_base, Chain chain, Buffe
   bool is_intact = co_await read_base;
   co_await reads.wait();
   OffLoop applying(loop_, bytes_of(chain.deltas), [&] {
-    for (const Buffer& delta : std::span(parts).first(chain.deltas.size())) {
+    for (const Buffer& delta : parts) {
       is_intact = is_intact && delta && apply_delta(delta.view(), into.span());
     }
     if (chain.unwritten) is_intact = is_intact && apply_delta(chain.unwritten->parts, into.span());
@@ -143,14 +143,14 @@ uint64_t ShadowStore::pack_bytes() const {
 bool ShadowStore::has_room_for_deltas() const {
   const uint64_t disk_bytes = delta_pages_.pages() * kPageBytes;
   return disk_bytes < committed_slot_bytes_ / 2 &&
-         2 * committed_slot_bytes_ + disk_bytes + pack_bytes() + quota_.manifest_bytes <=
+         2 * committed_slot_bytes_ + disk_bytes + pack_bytes() + quota_.other_bytes() <=
              quota_.limit_bytes;
 }
 
 /// A block's first delta saves the most, so the second half of the memory is kept for those.
 size_t ShadowStore::longest_chain(BlockId block) const {
   const uint64_t most = std::max(table_bytes_, kLeastDeltaTableBytes) / kMemoryPerDelta;
-  if (delta_pages_.deltas() < most / 2) return kMaxDeltas;
+  if (delta_pages_.deltas() < most / 2) return kLongestChain;
   const size_t present = deltas_in(contents_.held, block).size();
   return delta_pages_.deltas() < most ? std::max<size_t>(present, 1) : std::min<size_t>(present, 1);
 }
@@ -163,7 +163,9 @@ bool ShadowStore::may_have_delta(BlockId block) const {
 }
 
 bool ShadowStore::needs_check_for_delta(BlockId block) const {
-  return may_have_delta(block) && !page_index_.find(*locate(contents_.held, block));
+  if (!may_have_delta(block)) return false;
+  const uint32_t page = locate(contents_.held, block)->slot.first_page;
+  return page < is_unchecked_.size() && is_unchecked_[page];
 }
 
 Task<bool> ShadowStore::stage_delta(BlockId block, IntervalSet changed, Buffer contents) {

@@ -13,9 +13,10 @@
 
 namespace epocharray::store {
 
-constexpr uint32_t kFormatVersion = 5;
-/// Formats 3 and 4 have the same frames. But their readers would overlook deltas, and those of 3
-/// would take a derived array's lost extents for zeros. So they must refuse what this one writes.
+constexpr uint32_t kFormatVersion = 6;
+/// Formats 3 to 5 have the same frames. But readers of 5 would take a long chain of deltas for
+/// damage, those of 4 would overlook deltas, and those of 3 would take a derived array's lost
+/// extents for zeros. So they must refuse what this one writes.
 constexpr uint32_t kFormatWithoutDeltas = 4;
 constexpr bool is_known_format(uint32_t version) {
   return version >= 3 && version <= kFormatVersion;

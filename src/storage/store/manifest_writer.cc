@@ -311,7 +311,8 @@ Task<bool> ManifestWriter::grow_to(uint64_t bytes) {
   bytes = round_up_to_page(bytes);
   const uint64_t before = capacity_bytes_;
   if (bytes <= before) co_return true;
-  if (quota_.slot_bytes + kManifestFiles * bytes > quota_.limit_bytes) co_return false;
+  if (quota_.slot_bytes + quota_.page_sum_bytes + kManifestFiles * bytes > quota_.limit_bytes)
+    co_return false;
   set_capacity(bytes);  // In advance, so that the slots can't take the same room meanwhile.
   // Slots may have just given this room back. A power loss must not leave it taken by both files.
   co_await disk_.sync(kBlocksFile);

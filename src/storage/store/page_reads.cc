@@ -20,25 +20,78 @@ IntervalSet pages_around(const IntervalSet& bytes, Slot slot) {
 
 Task<bool> ShadowStore::read_bytes_of_slot(Location location, const IntervalSet& bytes,
                                            Buffer into) {
-  const Slot slot = location.slot;
-  const std::optional<PageSums> sums = page_index_.find(location);
-  if (!sums) co_return co_await read_and_index_slot(location, std::move(into));
+  // The index forgets a slot when it is freed, which must therefore come after any insertion.
+  const Finally unpin(slots_.pin(location.slot));
+  page_index_.expect_reads();
+  const PageRead read = co_await read_pages_of(location, bytes, into);
+  if (read == PageRead::unproven) co_return co_await read_and_index_slot(location, std::move(into));
+  if (read == PageRead::corrupt) read_back_.start_test();
+  if (read == PageRead::intact) count(Counter::page_reads);
+  co_return read == PageRead::intact;
+}
 
+Task<ShadowStore::PageRead> ShadowStore::read_pages_of(Location location, const IntervalSet& bytes,
+                                                       Buffer into) {
+  const Slot slot = location.slot;
+  if (bytes.bytes() == into.size()) co_return PageRead::unproven;
+  PageIndex::Tail tail;
+  uint32_t unread_bytes = slot.bytes;  // The pages from here on have been read for the tail.
+  if (slot.bytes < into.size()) tail = page_index_.find_tail(location);
+  if (slot.bytes < into.size() && tail.empty()) {
+    // The trailer tells how long the tail is.
+    std::span<const std::byte> found =
+        into.span().first(slot.bytes).last(std::min<size_t>(slot.bytes, kTrailerBytes));
+    while (slot.bytes - found.size() < unread_bytes) {
+      const Interval wanted{static_cast<uint32_t>(slot.bytes - found.size()), unread_bytes};
+      const IntervalSet pages = pages_around(IntervalSet(wanted), slot);
+      const PageRead read = co_await read_and_check_pages(location, pages, into);
+      if (read != PageRead::intact) co_return read;
+      unread_bytes = pages.span().begin;
+      found = tail_of(into.span().first(slot.bytes), into.size());
+    }
+    tail.assign(found.begin(), found.end());
+    page_index_.insert_tail(location, tail);
+  }
+
+  const Outline outline{into.size(), slot.bytes, tail};
   const IntervalSet pages =
-      pages_around(encoded_bytes_for(bytes, {into.size(), slot.bytes, sums->tail()}), slot);
-  if (pages.bytes() < slot.bytes) count(Counter::page_reads);
-  bool is_intact = true;
-  TaskGroup reads(loop_);
-  for (const Interval run : pages) reads.spawn(read_pages(slot, run, into, is_intact));
-  co_await reads.wait();
+      pages_around(encoded_bytes_for(bytes, outline), slot).slice({0, unread_bytes});
+  const PageRead read = co_await read_and_check_pages(location, pages, into);
+  if (read != PageRead::intact || slot.bytes == into.size()) co_return read;
+  bool is_intact = false;
+  OffLoop expanding(loop_, pages.bytes(),
+                    [&] { is_intact = expand_part(into.span(), bytes, outline); });
+  co_await expanding.done();
+  co_return is_intact ? PageRead::intact : PageRead::corrupt;
+}
+
+/// Reads them to the same offsets in `into`.
+Task<ShadowStore::PageRead> ShadowStore::read_and_check_pages(Location location,
+                                                              const IntervalSet& pages,
+                                                              Buffer into) {
+  absl::InlinedVector<PageCheck, 2> checks;
+  for (const Interval run : pages) {
+    std::optional<PageCheck> check = page_index_.find_check(location, run);
+    if (!check) check = co_await page_index_.load_check(location, run);
+    if (!check) co_return PageRead::unproven;
+    checks.push_back(*check);
+  }
+  bool is_readable = true;
+  if (pages.count() == 1) {
+    co_await read_pages(location.slot, pages.span(), into, is_readable);
+  } else {
+    TaskGroup reads(loop_);
+    for (const Interval run : pages) reads.spawn(read_pages(location.slot, run, into, is_readable));
+    co_await reads.wait();
+  }
+  if (!is_readable) co_return PageRead::corrupt;
+  bool passes = false;
   OffLoop verifying(loop_, pages.bytes(), [&] {
-    const auto is_sound = [&](Interval run) { return sums->verify(into.span(), run); };
-    is_intact = is_intact && std::ranges::all_of(pages, is_sound) &&
-                expand_part(into.span(), bytes, {into.size(), slot.bytes, sums->tail()});
+    const auto is_sound = [&](const PageCheck& check) { return check.passes(into.span()); };
+    passes = std::ranges::all_of(checks, is_sound);
   });
   co_await verifying.done();
-  if (!is_intact) read_back_.start_test();
-  co_return is_intact;
+  co_return passes ? PageRead::intact : PageRead::unproven;
 }
 
 /// Reads them to the same offset in `into`. An error clears `is_intact`.
@@ -53,18 +106,19 @@ Task<> ShadowStore::read_pages(Slot slot, Interval pages, Buffer into, bool& is_
 /// Reads the whole block, so that the next small read of it need not.
 Task<bool> ShadowStore::read_and_index_slot(Location location, Buffer into) {
   const Slot slot = location.slot;
-  // The index forgets a slot when it is freed, which must therefore come after the insertion.
-  const Finally unpin(slots_.pin(slot));
   const Read read = co_await read_slot(location, SlotPool::kReadTries, into, Form::encoded);
   if (read.status != Read::Status::data) co_return false;
-  std::optional<PageSums> sums;
+  const std::span<const std::byte> encoded = into.span().first(slot.bytes);
+  page_index_.insert_tail(location, tail_of(encoded, into.size()));
+  RunningChecksums checksums;
   bool is_intact = false;
   OffLoop expanding(loop_, slot.bytes, [&] {
-    sums.emplace(into.span().first(slot.bytes), into.size());
+    checksums = running_checksums(encoded);
     is_intact = expand(into.span(), slot.bytes);
   });
   co_await expanding.done();
-  if (is_intact) page_index_.insert(slot, *sums);
+  is_intact ? page_index_.insert(location, std::move(checksums)) : page_index_.erase(slot);
+  if (is_intact) note_checked(slot);
   co_return is_intact;
 }
 

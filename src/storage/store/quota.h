@@ -8,14 +8,17 @@
 
 namespace epocharray::store {
 
-/// The one account of disk space that the slots and the manifest share.
+/// The one account of disk space that a store's files share.
 struct Quota {
   std::string worker_name;
   uint64_t limit_bytes = 0;
   uint64_t slot_bytes = 0;
   uint64_t manifest_bytes = 0;
+  uint64_t page_sum_bytes = 0;
 
-  uint64_t used_bytes() const { return slot_bytes + manifest_bytes; }
+  /// All but the slots.
+  uint64_t other_bytes() const { return manifest_bytes + page_sum_bytes; }
+  uint64_t used_bytes() const { return slot_bytes + other_bytes(); }
 
   /// The error for a failed request of `more_bytes`. It says whether the quota or the file system
   /// was the limit.

@@ -24,7 +24,7 @@ using Kind = DiskRequest::Kind;
 
 /// The pause between two tries to read something back is the hang timeout divided by this.
 constexpr int kPausesPerHang = 100;
-/// Enough for the pages of 2.5 GB.
+/// Enough for the pages of 3 GB.
 constexpr uint64_t kLeastPageIndexBytes = 4 << 20;
 
 /// `errors` gets an entry if some page can't be read.
@@ -70,12 +70,16 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
       counters_(options.counters),
       watch_period_(options.watch_period),
       on_commit_recorded_(options.on_commit_recorded),
-      page_index_(options.table_bytes, std::max(options.table_bytes, kLeastPageIndexBytes)),
       quota_{options.worker_name, options.quota_bytes},
       disk_(loop, disk, options.worker_name, options.hang_timeout, options.counters),
+      page_index_(loop, disk_, quota_, options.counters, options.table_bytes,
+                  std::max(options.table_bytes, kLeastPageIndexBytes)),
       slots_(
           loop, disk_, quota_, [this] { recorder_.record_outcome_now(); },
-          [this](Slot slot) { page_index_.erase(slot); }),
+          [this](Slot slot) {
+            page_index_.erase(slot);
+            note_checked(slot);
+          }),
       delta_pages_(options.counters),
       delta_reads_(loop, disk_, slots_, options.counters),
       table_bytes_(options.table_bytes),
@@ -92,6 +96,7 @@ ShadowStore::ShadowStore(Loop& loop, Disk& disk, Options options)
 
 Task<> ShadowStore::load() {
   const std::vector<uint64_t> file_bytes = co_await disk_.open();
+  quota_.page_sum_bytes = round_up_to_page(file_bytes[raw(kPageSumsFile)]);
   std::map<FileId, std::error_code> errors;
   const Buffer first = co_await read_durably(disk_, FileId{0}, file_bytes[0], errors);
   const Buffer second = co_await read_durably(disk_, FileId{1}, file_bytes[1], errors);
@@ -108,7 +113,11 @@ Task<> ShadowStore::load() {
   contents_ = std::move(static_cast<Contents&>(found));
 
   slots_.reset(std::max(contents_.block_bytes, kMinBlockBytes), file_bytes[raw(kBlocksFile)]);
-  const auto mark_taken = [this](Slot slot) { slots_.mark_taken(slot); };
+  const auto mark_taken = [this](Slot slot) {
+    slots_.mark_taken(slot);
+    is_unchecked_.resize(std::max<size_t>(is_unchecked_.size(), slot.run().end()));
+    is_unchecked_[slot.first_page] = true;
+  };
   if (contents_.id != StoreId::none) mark_taken(kLabelSlot);
   for_each_slot(contents_.held, mark_taken);
   committed_slot_bytes_ = bytes_of_blocks();
@@ -257,6 +266,7 @@ Task<Store::Read> ShadowStore::read_slot(Location location, int tries, Buffer in
   OffLoop verifying(loop_, slot.bytes, std::cref(verify));  // A copy would be allocated.
   co_await verifying.done();
   if (!is_intact) read_back_.start_test();
+  if (is_intact && form == Form::expanded) note_checked(slot);
   co_return Read{is_intact ? Read::Status::data : Read::Status::corrupt, location.checksum,
                  slot.bytes};
 }
@@ -283,17 +293,15 @@ Task<> ShadowStore::write_block(BlockTable& table, BlockId block, Buffer encoded
   });
 
   const Slot slot = *unused;
-  const std::optional<Location> old = locate(contents_.held, block);
-  const bool is_indexed = page_index_.has_room_for_written() || (old && page_index_.find(*old));
-  std::optional<PageSums> sums;
-  const auto sum = [&, block_bytes = contents_.block_bytes] {
-    if (is_indexed) sums.emplace(encoded.span(), block_bytes);
-  };
-  OffLoop summing(loop_, is_indexed ? slot.bytes : 0, std::cref(sum));
+  RunningChecksums checksums;
+  const auto sum = [&] { checksums = running_checksums(encoded.span()); };
+  OffLoop summing(loop_, slot.bytes, std::cref(sum));
   co_await write_encoded(slot, encoded);
   co_await summing.done();
   if (attempt != attempt_) co_return;
-  if (sums) page_index_.insert(slot, *sums);
+  page_index_.insert({slot, checksum}, std::move(checksums));
+  if (page_index_.has_room_for_tails())
+    page_index_.insert_tail({slot, checksum}, tail_of(encoded.span(), contents_.block_bytes));
   recorder_.note_unsynced_blocks();
   if (&table == &contents_.changes.staged) forget_staged_delta(block);
   unused = table[extent_of(block)].put(position_in_extent(block), {slot, checksum});
@@ -359,6 +367,8 @@ Task<> ShadowStore::install_snapshot(StoreId id, uint32_t block_bytes, Stamp com
                                      std::string snapshot, KeepOldFiles keep) {
   EA_CHECK(id != StoreId::none && block_bytes > 0 && block_bytes % kPageBytes == 0);
   read_back_.cancel_test();
+  co_await page_index_.sums().erase();
+  is_unchecked_ = {};
   co_await quiesce();
   const Epoch old_epoch = contents_.committed.epoch;
   const bool has_unlisted_data = std::exchange(may_have_unlisted_data_, false);
@@ -427,6 +437,9 @@ Task<> ShadowStore::close() {
   co_await quiesce();
   co_await slots_.finish_releasing();
   co_await slots_.quiet();
+  Task<> saving = next_stored({}) || contents_.prepared ? page_index_.sums().flush()
+                                                        : page_index_.sums().erase();
+  co_await saving;
 }
 
 void ShadowStore::commit_tentatively() {

@@ -10,6 +10,10 @@
 
 namespace epocharray::store {
 
+/// A block with so many deltas gets no further one, but has its newest joined.
+constexpr size_t kLongestChain = 4;
+static_assert(kLongestChain <= kMaxDeltas);
+
 /// Moves blocks between buffers and slots, and keeps the tables that say which block is where. New
 /// versions go to free slots, so the committed ones stay intact. SlotPool finds the space, and
 /// ManifestRecorder makes the tables durable.
@@ -101,7 +105,7 @@ class ShadowStore final : public Store {
   /// All that makes up one version of a block, from the bottom up. Zeros have no `base`.
   struct Chain {
     std::optional<Location> base;
-    absl::InlinedVector<BlockDelta, kMaxDeltas> deltas;
+    absl::InlinedVector<BlockDelta, 4> deltas;
     std::shared_ptr<const UnwrittenDelta> unwritten;
   };
 
@@ -110,6 +114,9 @@ class ShadowStore final : public Store {
   Task<Read> read_and_verify(BlockId block, Version version, Buffer into, Form form);
   Task<Read> read_slot(Location location, int tries, Buffer into, Form form);
   void note_corrupt(BlockId block);
+  void note_checked(Slot slot) {
+    if (slot.first_page < is_unchecked_.size()) is_unchecked_[slot.first_page] = false;
+  }
   Task<> write_encoded(Slot slot, Buffer encoded);
   Task<> write_block(BlockTable& table, BlockId block, Buffer encoded, uint32_t checksum);
   bool is_epoch_ending() const { return recorder_.is_preparing() || contents_.prepared; }
@@ -119,7 +126,11 @@ class ShadowStore final : public Store {
   }
 
   // page_reads.cc
+  /// Pages that fail their check are `unproven`, since the fault may be their checksums'.
+  enum class PageRead { intact, unproven, corrupt };
   Task<bool> read_bytes_of_slot(Location location, const IntervalSet& bytes, Buffer into);
+  Task<PageRead> read_pages_of(Location location, const IntervalSet& bytes, Buffer into);
+  Task<PageRead> read_and_check_pages(Location location, const IntervalSet& pages, Buffer into);
   Task<> read_pages(Slot slot, Interval pages, Buffer into, bool& is_intact);
   Task<bool> read_and_index_slot(Location location, Buffer into);
 
@@ -173,9 +184,12 @@ class ShadowStore final : public Store {
   std::optional<ExtentId> next_to_merge_ = ExtentId{};
   bool is_merging_ = false;
 
-  PageIndex page_index_;
+  /// By first page: the slots that this process has found on the disk, and not yet read whole.
+  std::vector<bool> is_unchecked_;
+
   Quota quota_;
   WatchedDisk disk_;
+  PageIndex page_index_;
   SlotPool slots_;
   DeltaPages delta_pages_;
   SharedDeltaReads delta_reads_;

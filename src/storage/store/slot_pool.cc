@@ -196,7 +196,7 @@ uint64_t SlotPool::quota_bytes_per_block() const {
 
 uint64_t SlotPool::obtainable_pages() const {
   const uint64_t for_slots =
-      quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.manifest_bytes);
+      quota_.limit_bytes - std::min(quota_.limit_bytes, quota_.other_bytes());
   const uint64_t most = for_slots / quota_bytes_per_block() * block_pages_;
   return std::min<uint64_t>(most - std::min(most, allocated_pages()), room_to_grow().pages);
 }

@@ -175,7 +175,7 @@ class Store {
   /// must stage the whole block instead, as when its deltas have grown too large.
   virtual Task<bool> stage_delta(BlockId block, IntervalSet changed, Buffer contents) = 0;
   /// Whether the block might get a delta, although this process is not known to have written it or
-  /// found it intact. A `read_part` settles that.
+  /// found it intact. A `read`, or a `read_part` of all its bytes, settles that.
   virtual bool needs_check_for_delta(BlockId block) const = 0;
   /// Deltas wait in memory until they fill a block. Call this before `prepare`, when all calls of
   /// `stage_delta` have returned, to write the rest. If either is cancelled or throws, roll back.

@@ -31,7 +31,7 @@ WatchedDisk::WatchedDisk(Loop& loop, Disk& disk, std::string worker_name, Durati
 Task<std::vector<uint64_t>> WatchedDisk::open() {
   auto [operation, done] = begin(nullptr);
   auto file_bytes = std::make_shared<std::vector<uint64_t>>();
-  disk_.open({kFileNames.begin(), kFileNames.end()},
+  disk_.open({kAllFileNames.begin(), kAllFileNames.end()},
              [file_bytes, done = done](Disk::Opened opened) {
                *file_bytes = std::move(opened.file_bytes);
                done(opened.error);
@@ -104,7 +104,7 @@ Task<Disk::Examined> WatchedDisk::examine() {
   if (error) fail("could not examine its files: " + error.message());
   if (!found->lost_name.empty()) fail(found->lost_name + " was removed or replaced");
   throw_if_failed();
-  for (size_t file = 0; file < lengths_.size() && truncations_ == truncations_before; ++file) {
+  for (size_t file = 0; file < kFileNames.size() && truncations_ == truncations_before; ++file) {
     if (found->files[file].bytes < least_lengths[file]) {
       fail_for_damage(static_cast<FileId>(file), "was truncated");
     }

@@ -86,7 +86,7 @@ class WatchedDisk {
   std::shared_ptr<void> alive_ = std::make_shared<char>();
   /// A lower bound on each file's length. `examine` compares `truncations_` before and after, to
   /// learn whether one of this store's own truncations overlapped it.
-  std::array<uint64_t, kFileNames.size()> lengths_{};
+  std::array<uint64_t, kAllFileNames.size()> lengths_{};
   uint64_t truncations_ = 0;
   uint64_t changes_of_blocks_file_ = 0;
   std::unique_ptr<Pending> watchdog_;

@@ -6,6 +6,7 @@
 
 #include "sim/random.h"
 #include "storage/store/replay.h"
+#include "storage/store/shadow_store.h"
 #include "unit/storage/store/simulated_store.h"
 
 namespace epocharray::store {
@@ -267,7 +268,7 @@ TEST_F(Deltas, KeepTheDiskAndTheCostOfAReadFlatAndLeaveNothingBehind) {
       const uint64_t before = counters[Counter::disk_bytes_read];
       EXPECT_TRUE(is_intact(random.below(kBlocks)));
       EXPECT_LE(counters[Counter::disk_bytes_read] - before,
-                kTestBlockBytes + 2 * kMaxDeltas * kPageBytes);
+                kTestBlockBytes + 2 * kLongestChain * kPageBytes);
       EXPECT_LE(store->bytes_of_blocks(), (kBlocks * 3 / 2 + 3) * kTestBlockBytes);
     }
   }

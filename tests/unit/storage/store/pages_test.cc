@@ -1,5 +1,4 @@
 // Small reads take only their pages from the disk, and trust them no more than a whole block.
-#include "storage/store/page_index.h"
 #include "unit/storage/store/simulated_store.h"
 
 namespace epocharray::store {
@@ -20,6 +19,15 @@ class Pages : public SimulatedStore {
               block_of(expected).view().substr(bytes.begin, bytes.size()));
     return counters[Counter::disk_bytes_read] - before;
   }
+
+  void crash_and_restart() {
+    restart();
+    if (store->prepared()) store->commit();
+  }
+  void close_and_restart() {
+    wait(store->close());
+    restart();
+  }
 };
 
 TEST_F(Pages, ASmallReadTakesOnePage) {
@@ -31,12 +39,84 @@ TEST_F(Pages, ASmallReadTakesOnePage) {
   }
 }
 
-TEST_F(Pages, AfterARestartOnlyTheFirstReadTakesTheBlock) {
+TEST_F(Pages, TheFirstReadOfALaterJobTakesAPageToo) {
   write_extents(0, 1, 3);
-  restart();
-  if (store->prepared()) store->commit();
-  EXPECT_EQ(cost_of(7, kInFirstPage, 3), kTestBlockBytes);
-  EXPECT_EQ(cost_of(7, kInSecondPage, 3), kPageBytes);
+  close_and_restart();
+  EXPECT_EQ(cost_of(7, kInFirstPage, 3), 2 * kPageBytes) << "one has the checksums";
+  for (uint64_t block = 0; block < kExtentBlocks; ++block) {
+    EXPECT_EQ(cost_of(block, kInSecondPage, 3), kPageBytes);
+  }
+  EXPECT_EQ(counters[Counter::page_reads], 1 + kExtentBlocks);
+  EXPECT_GT(settled_bytes(), 0);
+}
+
+TEST_F(Pages, TheFirstReadOfACompressedBlockTakesItsLastPageToo) {
+  compresses = true;
+  write_extents(0, 1, 4);
+  close_and_restart();
+  EXPECT_EQ(cost_of(0, kInSecondPage, 4), 2 * kPageBytes) << "one has the checksums";
+  EXPECT_EQ(cost_of(7, kInFirstPage, 4), 2 * kPageBytes);
+  EXPECT_EQ(cost_of(7, kInFirstPage, 4), kPageBytes);
+  EXPECT_EQ(counters[Counter::page_reads], 3);
+}
+
+TEST_F(Pages, ACrashLosesOnlyRecentChecksumsAndAReadBringsThemBack) {
+  write_extents(0, 1, 3);
+  world.run_for(1min);
+  write_extents(1, 1, 3);
+  crash_and_restart();
+  cost_of(0, kInFirstPage, 3);
+  EXPECT_EQ(cost_of(7, kInFirstPage, 3), kPageBytes);
+  EXPECT_EQ(cost_of(kExtentBlocks, kInFirstPage, 3), kTestBlockBytes);
+  close_and_restart();
+  cost_of(0, kInFirstPage, 3);
+  EXPECT_EQ(cost_of(kExtentBlocks, kInSecondPage, 3), kPageBytes);
+}
+
+TEST_F(Pages, DamagedChecksumsCostOnlyAWholeRead) {
+  write_extents(0, 1, 3);
+  close_and_restart();
+  disk.flip_bit("page-sums", store->place_of(BlockId{7}).offset / kPageBytes * 4, 0);
+  cost_of(0, kInFirstPage, 3);
+  EXPECT_EQ(cost_of(7, kInFirstPage, 3), kPageBytes + kTestBlockBytes);
+  EXPECT_EQ(cost_of(7, kInFirstPage, 3), kPageBytes);
+  EXPECT_FALSE(store->has_corrupt_block(ExtentId{0}));
+}
+
+TEST_F(Pages, OldChecksumsDoNotVouchForOldPages) {
+  write_extents(0, 1, 3);
+  close_and_restart();
+  const sim::SimDisk before = disk;
+  const uint64_t offset = store->place_of(BlockId{0}).offset;
+  for (const Token token : {6, 9}) write_extents(0, 1, token);
+  ASSERT_EQ(store->place_of(BlockId{0}).offset, offset);
+  close_and_restart();
+  for (const char* name : {"blocks", "page-sums"}) disk.overwrite(name, before);
+  for (uint64_t block = 0; block < kExtentBlocks; ++block) {
+    EXPECT_EQ(cost_of(block, kInFirstPage, 9), std::nullopt);
+  }
+}
+
+TEST_F(Pages, ChecksumsOutgrowTheirMemoryAndAreWrittenOnce) {
+  constexpr uint64_t kExtents = 160;  // 10 leaves, of which 8 fit.
+  options.table_bytes = 0;
+  start_afresh();
+  write_extents(0, kExtents, 3);
+  close_and_restart();
+  const uint64_t block_bytes = kExtents * kExtentBlocks * kTestBlockBytes;
+  EXPECT_LE(counters[Counter::disk_bytes_written], block_bytes + block_bytes / 500);
+  for (uint64_t extent = 0; extent < kExtents; ++extent) {
+    cost_of(extent * kExtentBlocks, kInFirstPage, 3);
+  }
+  EXPECT_EQ(counters[Counter::page_reads], kExtents);
+}
+
+TEST_F(Pages, AnEmptyStoreKeepsNoChecksums) {
+  write_extents(0, 1, 3);
+  close_and_restart();
+  commit({.dropped = extents(0, 1)});
+  wait(store->close());
+  EXPECT_TRUE(disk.contents("page-sums").empty());
 }
 
 TEST_F(Pages, AFlippedBitSpoilsOnlyItsPage) {
@@ -56,21 +136,6 @@ TEST_F(Pages, APageOfAnEarlierBlockInTheSameSlotIsCorrupt) {
   for (uint64_t block = 0; block < kExtentBlocks; ++block) {
     EXPECT_EQ(cost_of(block, kInSecondPage, 9), std::nullopt);
   }
-}
-
-TEST(PageIndex, StaysWithinItsLimitAndKeepsTheLatest) {
-  const Buffer block = block_of(3);
-  const auto location = [&](uint32_t number) {
-    return Location{{2 * number, kTestBlockBytes}, checksum(block.span())};
-  };
-  PageIndex index(500, 1000);
-  for (uint32_t number = 0; number < 100; ++number) {
-    index.insert(location(number).slot, PageSums(block.span(), kTestBlockBytes));
-    EXPECT_TRUE(index.find(location(number)));
-  }
-  EXPECT_FALSE(index.has_room_for_written());
-  EXPECT_TRUE(index.find(location(90)));
-  EXPECT_FALSE(index.find(location(70)));
 }
 
 }  // namespace

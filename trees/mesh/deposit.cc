@@ -140,27 +140,23 @@ class Adder {
   template <int kWidth>
   void add(std::span<const Sent> records, double shift, double* cells) const {
     const double per_unit = std::ldexp(1.0, -exponent_);
-    for (const Sent& sent : records) {
-      const std::uint64_t* offsets[3];
-      std::array<double, kWidth> shares[3];
-      for (int axis = 0; axis < 3; ++axis) {
-        const double slots = in_slots(sent.place[axis] + shift, kWidth);
-        const auto first = static_cast<std::int64_t>(slots);
-        offsets[axis] = &offsets_[axis][first];
-        shares[axis] = shares_at<kWidth>(slots - first);
-      }
-      for (int x = 0; x < kWidth; ++x) {
-        for (int y = 0; y < kWidth; ++y) {
-          if (offsets[0][x] == kOutside || offsets[1][y] == kOutside) continue;
-          double* const line = cells + offsets[0][x] + offsets[1][y];
-          const double units = sent.weight * per_unit * shares[0][x] * shares[1][y];
-          for (int z = 0; z < kWidth; ++z) {
-            double& cell = line[offsets[2][z]];
-            cell = std::bit_cast<double>(std::bit_cast<std::int64_t>(cell) +
-                                         std::llrint(units * shares[2][z]));
-          }
+    for (std::size_t i = 0; i < records.size(); ++i) {
+      const Stencil later =
+          stencil_of<kWidth>(records[std::min(i + kAhead, records.size() - 1)], shift);
+      for_each_line<kWidth>(later, [&](int, int, std::uint64_t line) {
+        __builtin_prefetch(&cells[line + later.offsets[2][0]], 1);
+      });
+      const Stencil stencil = stencil_of<kWidth>(records[i], shift);
+      const auto along = [&](int axis) { return shares_at<kWidth>(stencil.fractions[axis]); };
+      const std::array<double, kWidth> in_x = along(0), in_y = along(1), in_z = along(2);
+      const double weight = records[i].weight * per_unit;
+      for_each_line<kWidth>(stencil, [&](int x, int y, std::uint64_t line) {
+        for (int z = 0; z < kWidth; ++z) {
+          double& cell = cells[line + stencil.offsets[2][z]];
+          cell = std::bit_cast<double>(std::bit_cast<std::int64_t>(cell) +
+                                       std::llrint(weight * in_x[x] * in_y[y] * in_z[z]));
         }
-      }
+      });
     }
   }
 
@@ -171,6 +167,37 @@ class Adder {
 
  private:
   static constexpr std::uint64_t kOutside = UINT64_MAX;
+  /// The cells of a point are fetched so many points before it is added.
+  static constexpr std::size_t kAhead = 8;
+
+  struct Stencil {
+    const std::uint64_t* offsets[3];
+    double fractions[3];
+  };
+
+  template <int kWidth>
+  [[gnu::always_inline]] Stencil stencil_of(const Sent& sent, double shift) const {
+    Stencil stencil;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double slots = in_slots(sent.place[axis] + shift, kWidth);
+      const auto first = static_cast<std::int64_t>(slots);
+      stencil.offsets[axis] = &offsets_[axis][first];
+      stencil.fractions[axis] = slots - static_cast<double>(first);
+    }
+    return stencil;
+  }
+
+  /// Visits the stencil's lines along z that lie in the tile, each with its offset there.
+  template <int kWidth>
+  [[gnu::always_inline]] static void for_each_line(const Stencil& stencil, const auto& visit) {
+    for (int x = 0; x < kWidth; ++x) {
+      if (stencil.offsets[0][x] == kOutside) continue;
+      for (int y = 0; y < kWidth; ++y) {
+        if (stencil.offsets[1][y] != kOutside)
+          visit(x, y, stencil.offsets[0][x] + stencil.offsets[1][y]);
+      }
+    }
+  }
 
   int exponent_;                           // The integers count this power of two.
   std::vector<std::uint64_t> offsets_[3];  // By slot.

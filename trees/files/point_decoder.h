@@ -59,6 +59,10 @@ class PointDecoder {
   bool has_corrected_units() const;
   const Doubts& doubts() const { return doubts_; }
   bool has_weights() const { return !weight_.empty() || common_weight_; }
+  /// The weight of every point, unless a column has the weights.
+  std::optional<double> common_weight() const {
+    return weight_.empty() ? common_weight_ : std::nullopt;
+  }
   /// Unless a space was set, this throws like `sure_box`.
   Space space() const;
   /// The table's header, with its box, softening lengths, time and H0 in the units of the columns

@@ -45,6 +45,7 @@ class Deposit {
 
   const fft::Grid& grid_;
   Assignment assignment_;
+  std::optional<double> common_weight_;
   std::optional<Shuffle> by_tile_;
   WeightSums sums_;
   std::uint64_t points_ = 0;

@@ -40,7 +40,7 @@ def in_a_job():
     for number, (shape, dtype, chunks) in enumerate(
         [
             ((40, 37, 45), "f4", (16, 16, 16)),
-            ((400, 6, 10), "f8", None),
+            ((700, 6, 10), "f8", None),
             ((300, 128), "i2", None),
             ((74,), "f8", None),
         ]

@@ -1,7 +1,7 @@
 find_path(KISSFFT_INCLUDE_DIR kissfft/kissfft.hh REQUIRED)
 
 # Work in memory: it needs no job.
-ea_numeric_library(fft_lines SOURCES hartley.cc lines.cc DEPENDS ea_base)
+ea_numeric_library(fft_lines SOURCES lines.cc DEPENDS ea_base)
 target_include_directories(ea_fft_lines SYSTEM PRIVATE ${KISSFFT_INCLUDE_DIR})
 
 ea_numeric_library(fft

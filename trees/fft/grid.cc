@@ -18,8 +18,6 @@ constexpr std::uint64_t kLeastPlanes = 4;
 constexpr std::uint64_t kMostTiles = 1 << 20;
 constexpr std::uint64_t kMostBufferBytes = 2 << 20;
 constexpr std::uint64_t kMemoryOverBuffer = 8;
-/// A transform's own tables and copies take up to so many lines, for a length with a large factor.
-constexpr std::uint64_t kWorkingLines = 20;
 
 }  // namespace
 
@@ -32,7 +30,8 @@ Grid::Grid(Job& job, const std::string& name, const GridShape& shape)
   const std::uint64_t memory_cells = cluster_.thread_bytes / sizeof(Complex);
   buffer_cells_ = std::max(
       std::min(memory_cells / kMemoryOverBuffer, kMostBufferBytes / sizeof(Complex)), longest);
-  const std::uint64_t reserved = buffer_cells_ + kWorkingLines * longest;
+  const std::uint64_t working = working_values(std::ranges::max(shape.lengths, {}, working_values));
+  const std::uint64_t reserved = buffer_cells_ + working;
   const std::uint64_t fitting = (memory_cells - std::min(memory_cells, reserved)) / shape.fields;
   const std::uint64_t wanted = std::min(cells / (kTilesPerThread * cluster_.threads),
                                         kMostTileBytes / sizeof(Complex) / shape.fields);
@@ -43,7 +42,7 @@ Grid::Grid(Job& job, const std::string& name, const GridShape& shape)
         "a grid of {} needs more memory for each thread: give a --cache at least {:.0f} times as "
         "large, or fewer --threads",
         fmt::join(shape.lengths, " x "),
-        std::ceil(1.25 * (least * shape.fields + (kWorkingLines + 1) * longest) / memory_cells)));
+        std::ceil(1.25 * (least * shape.fields + working + longest) / memory_cells)));
   }
   cut_into_tiles(lengths, std::min(fitting, std::max({wanted, least, kLeastTileCells})));
   const std::uint64_t most = std::ranges::max(tilings_, {}, &Tiling::most_cells).most_cells();

@@ -1,11 +1,9 @@
-// Fourier transforms of single lines, by KISS FFT. All of the project's transforms go through
+// Fourier transforms of lines in memory, by KISS FFT. All of the project's transforms go through
 // these. None is normalized: there and back multiplies a line by its length.
 #pragma once
 
 #include <complex>
-#include <memory>
 #include <span>
-#include <vector>
 
 namespace epocharray::trees::fft {
 
@@ -19,37 +17,16 @@ inline Complex product(Complex a, Complex b) {
   return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
 }
 
-/// For complex lines of any one length. Each thread needs its own.
-class LineTransform {
- public:
-  LineTransform(std::size_t length, Direction direction);
-  ~LineTransform();
+/// In place, along the middle axis of an array whose last two have the sizes `length` and `stride`.
+void transform_lines(std::span<Complex> values, std::size_t length, std::size_t stride,
+                     Direction direction);
 
-  /// The two lines must not overlap.
-  void apply(std::span<const Complex> from, std::span<Complex> to);
+/// In place, between lines of `length` real numbers and their first length / 2 + 1 waves. Each line
+/// has room for the waves, and the real numbers lie at its start.
+void transform_real_lines(std::span<Complex> lines, std::size_t length, Direction direction);
 
- private:
-  struct State;
-  std::unique_ptr<State> state_;
-};
-
-/// Between `length` real numbers and their first length / 2 + 1 waves. Each thread needs its own.
-class RealLineTransform {
- public:
-  RealLineTransform(std::size_t length, Direction direction);
-
-  /// In place. `line` has room for the waves, and the real numbers lie at its start.
-  void apply(std::span<Complex> line);
-
- private:
-  void apply_to_odd(std::span<Complex> line);
-  void untangle(std::span<const Complex> from, std::span<Complex> to) const;
-
-  std::size_t length_;
-  Direction direction_;
-  LineTransform complex_;  // An even length is transformed as half as many complex numbers.
-  std::vector<Complex> roots_, from_, to_;
-};
+/// About how many complex numbers of memory those two take for their own tables and copies.
+std::size_t working_values(std::size_t length);
 
 /// The real Hartley transform of `count` interleaved lines, in place. `count` is a multiple of 8,
 /// and the length has only small factors.

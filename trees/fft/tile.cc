@@ -5,35 +5,8 @@
 #include "dataflow/passes/integers.h"
 
 namespace epocharray::trees::fft {
-namespace {
 
 using dataflow::ceil_div;
-
-/// So many neighbouring lines are copied together, so that each cache line is fetched once. Long
-/// lines go in smaller groups, of at most so many values.
-constexpr std::uint64_t kMostGroupedLines = 8, kMostGroupedValues = 1 << 13;
-
-/// `values` has `stride` interleaved lines.
-void transform_interleaved(std::span<Complex> values, std::uint64_t stride,
-                           LineTransform& transform, std::span<Complex> from,
-                           std::span<Complex> to) {
-  const std::uint64_t length = values.size() / stride, group = from.size() / length;
-  for (std::uint64_t first = 0; first < stride; first += group) {
-    const std::uint64_t lines = std::min(group, stride - first);
-    for (std::uint64_t i = 0; i < length; ++i) {
-      for (std::uint64_t line = 0; line < lines; ++line)
-        from[line * length + i] = values[i * stride + first + line];
-    }
-    for (std::uint64_t line = 0; line < lines; ++line)
-      transform.apply(from.subspan(line * length, length), to.subspan(line * length, length));
-    for (std::uint64_t i = 0; i < length; ++i) {
-      for (std::uint64_t line = 0; line < lines; ++line)
-        values[i * stride + first + line] = to[line * length + i];
-    }
-  }
-}
-
-}  // namespace
 
 Tiling::Tiling(const Index3& lengths, const Index3& most) : lengths_(lengths) {
   for (int axis = 0; axis < 3; ++axis)
@@ -79,25 +52,6 @@ void Tiling::for_each_overlap(
         visit_tile((x * parts_[1] + y) * parts_[2] + z);
     }
   }
-}
-
-void transform_along(const Tile& tile, int fields, int axis, Direction direction) {
-  const std::uint64_t length = tile.size[axis];
-  if (length == 1) return;
-  std::uint64_t stride = 1;
-  for (int faster = axis + 1; faster < 3; ++faster) stride *= tile.size[faster];
-  LineTransform transform(length, direction);
-  const std::uint64_t group =
-      std::min({kMostGroupedLines, stride, ceil_div(kMostGroupedValues, length)});
-  std::vector<Complex> from(group * length), to(from.size());
-  for (std::uint64_t start = 0; start < fields * tile.cells(); start += length * stride)
-    transform_interleaved({tile.values + start, length * stride}, stride, transform, from, to);
-}
-
-void transform_real_lines(const Tile& tile, int fields, std::uint64_t length, Direction direction) {
-  RealLineTransform transform(length, direction);
-  for (std::uint64_t start = 0; start < fields * tile.cells(); start += tile.size[2])
-    transform.apply({tile.values + start, tile.size[2]});
 }
 
 void for_each_run(const Region& region, std::uint64_t plane_lines, std::uint64_t most_lines,

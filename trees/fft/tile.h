@@ -60,11 +60,6 @@ struct Tile : Region {
   }
 };
 
-/// Transforms the first `fields` along an axis on which the tile is whole.
-void transform_along(const Tile& tile, int fields, int axis, Direction direction);
-/// The same along z, for real lines of that length.
-void transform_real_lines(const Tile& tile, int fields, std::uint64_t length, Direction direction);
-
 /// Cuts a region of whole lines into runs, each of which is contiguous in a grid with planes of
 /// `plane_lines`. A run has at most `most_lines`, and whole planes if it can.
 void for_each_run(const Region& region, std::uint64_t plane_lines, std::uint64_t most_lines,

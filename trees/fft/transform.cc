@@ -36,11 +36,15 @@ Tile Transform::get(std::uint64_t item) const {
 
 /// Does that domain's share of the axes.
 void Transform::transform(Domain domain, const Tile& tile) const {
-  const auto along = [&](int axis) { transform_along(tile, fields_, axis, direction_); };
+  const std::span values(tile.values, fields_ * tile.cells());
+  const Index3 strides{tile.size[1] * tile.size[2], tile.size[2], 1};
+  const auto along = [&](int axis) {
+    transform_lines(values, tile.size[axis], strides[axis], direction_);
+  };
   if (domain != Domain::space) return along(domain == Domain::waves ? 0 : 1);
   if (!has_middle_pass_ && direction_ == Direction::inverse) along(1);
   if (grid_.shape().is_real) {
-    transform_real_lines(tile, fields_, grid_.shape().lengths[2], direction_);
+    transform_real_lines(values, grid_.shape().lengths[2], direction_);
   } else {
     along(2);
   }

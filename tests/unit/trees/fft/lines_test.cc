@@ -29,27 +29,42 @@ std::vector<Complex> direct_sum(const std::vector<Complex>& line, double sign) {
 
 // From 37 on, the primes and their multiples take Bluestein's method.
 TEST(Lines, EveryLengthGivesTheDirectSum) {
-  for (std::size_t length = 1; length <= 130; ++length) {
-    const std::vector<Complex> line = random_line(length);
-    for (const Direction direction : {Direction::forward, Direction::inverse}) {
-      std::vector<Complex> found(length);
-      LineTransform(length, direction).apply(line, found);
-      const auto expected = direct_sum(line, direction == Direction::forward ? -1 : 1);
-      for (std::size_t k = 0; k < length; ++k) ASSERT_LT(abs(found[k] - expected[k]), 1e-12);
+  for (std::size_t length = 1; length <= 80; ++length) {
+    const std::size_t stride = length % 4 + 1, lines = 3 * stride;
+    const std::vector<Complex> values = random_line(lines * length);
+    const bool is_forward = length % 3 != 0;
+    std::vector<Complex> found = values;
+    transform_lines(found, length, stride, is_forward ? Direction::forward : Direction::inverse);
+    for (std::size_t index = 0; index < lines; ++index) {
+      const std::size_t start = index / stride * stride * length + index % stride;
+      std::vector<Complex> line(length);
+      for (std::size_t i = 0; i < length; ++i) line[i] = values[start + i * stride];
+      for (std::size_t k = 0; const Complex wave : direct_sum(line, is_forward ? -1 : 1))
+        ASSERT_LT(abs(found[start + k++ * stride] - wave), 1e-12) << length;
     }
   }
 }
 
 TEST(Lines, RealOnesGoThereAndBack) {
+  constexpr std::size_t kCount = 3;
   for (std::size_t length = 1; length <= 130; ++length) {
-    std::vector<Complex> line = random_line(length), packed(length / 2 + 1);
-    auto* const reals = reinterpret_cast<double*>(packed.data());
-    for (std::size_t i = 0; i < length; ++i) line[i] = reals[i] = line[i].real();
-    RealLineTransform(length, Direction::forward).apply(packed);
-    const std::vector<Complex> expected = direct_sum(line, -1);
-    for (std::size_t k = 0; k < packed.size(); ++k) ASSERT_LT(abs(packed[k] - expected[k]), 1e-12);
-    RealLineTransform(length, Direction::inverse).apply(packed);
-    for (std::size_t i = 0; i < length; ++i) ASSERT_NEAR(reals[i] / length, line[i].real(), 1e-13);
+    const std::size_t waves = length / 2 + 1;
+    const std::vector<Complex> packed = random_line(kCount * waves);
+    const auto reals_of = [&](const std::vector<Complex>& lines, std::size_t index) {
+      const auto* const first = reinterpret_cast<const double*>(&lines[index * waves]);
+      return std::vector<Complex>(first, first + length);
+    };
+    std::vector<Complex> found = packed;
+    transform_real_lines(found, length, Direction::forward);
+    std::vector<Complex> back = found;
+    transform_real_lines(back, length, Direction::inverse);
+    for (std::size_t index = 0; index < kCount; ++index) {
+      const std::vector<Complex> line = reals_of(packed, index), expected = direct_sum(line, -1);
+      for (std::size_t k = 0; k < waves; ++k)
+        ASSERT_LT(abs(found[index * waves + k] - expected[k]), 1e-12) << length;
+      for (std::size_t i = 0; const Complex value : reals_of(back, index))
+        ASSERT_NEAR(value.real() / length, line[i++].real(), 1e-13) << length;
+    }
   }
 }
 

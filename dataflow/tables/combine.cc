@@ -253,6 +253,10 @@ void merge_header(const std::string& origin, TableHeader header, TableReader& wh
   header.left_out = whole.header.left_out;
   if (header.settings != whole.header.settings) header.settings = whole.header.settings = {};
   header.has_unread_names = whole.header.has_unread_names;
+  std::erase_if(whole.header.settings, [&](const auto& setting) {
+    return std::ranges::find(header.settings, setting) == header.settings.end();
+  });
+  header.settings = whole.header.settings;
   if (header != whole.header) {
     throw UsageError(fmt::format("{}: its header has another box, time or G than that of {}",
                                  origin, whole.origin));

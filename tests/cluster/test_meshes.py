@@ -370,3 +370,14 @@ def test_the_calls_of_python(start, folder, points):
     env = {"PYTHONPATH": f"{BUILD}/python:{ROOT}/tests/cluster", "OPENBLAS_NUM_THREADS": "1"}
     start("run", *TINY_CACHES, "--dir", "store", "--", *program, "in_a_job", env=env).succeeds()
     subprocess.run([*program, "without_a_job"], cwd=folder, check=True, env=os.environ | env)
+
+
+def test_outputs_with_other_settings_can_be_read_as_one_table(start, folder, points):
+    for name, scheme in ("a", "cic"), ("b", "tsc"):
+        words = ("power", "in.npy", *IN_BOX, "--cells", 8, "--scheme", scheme)
+        start(*words, "-o", f"power_{name}.h5", *ONE).succeeds()
+    start("import", "power_*.h5", "both", "--dir", "store", *ONE).succeeds()
+    start("export", "both", "both.h5", "--dir", "store").succeeds()
+    with h5py.File(folder / "both.h5") as file:
+        settings = json.loads(file.attrs["epocharray"])["settings"]
+        assert len(file["k"]) == 8 and settings["cells"] == 8 and "scheme" not in settings

@@ -38,3 +38,20 @@ CPU seconds. Dask's lack its scheduler's.
 **Roofline.** The transpose must read the matrix once and write it twice. On a quieter host it took 2.0 s, which is 1.7 GB/s before compression.
 Its 4.7 CPU seconds would take four cores 1.2 s. The transposing copy itself was a twentieth of a profile of the whole program, so little is left that is particular to chunks.
 Copying in squares of 16, and the length from which a run is put, were not timed by themselves.
+
+## Small rectangles
+
+`x[a:b, c:d] += 1` went through a scatter: an index for each element, a sort, a claim that no later call remembered, and a message with the new bytes each time.
+`bench/slices/rectangles.py` has rectangles of 4 to 127 elements on a side, in tiles of Zipf's popularity, and windows of 4 to 31. CPU microseconds for a call, over all of a worker's threads and with the sync.
+Single runs of 4 workers, on a host with a load of 45 to 75, so they vary by a fifth.
+
+| | Update, 4096² in caches of 64 MiB | ... of 18 MiB | ... 1024², all hot | Read, chunks | Read, rows of 32 KiB |
+|---|---|---|---|---|---|
+| NumPy | 10 | 11 | 8 | 2.5 | 2.5 |
+| Before | 970 | 1,480 | | 17 | 53 |
+| `put_scattered` claims ranges, and changes cached blocks in place; `get_scattered` takes hits without the lock | 370 | 1,240 | 125 | 14 | 56 |
+| Keys of slices and integers skip the general way; only the wanted columns of cached rows are copied | 360 to 440 | | 100 | 8.6 | 6.4 |
+
+The mark for reads, 40 us, is met. That for updates, 8 times NumPy's, is not: hot tiles take 12 times, of which a third is Python and a quarter the claims and the records of written bytes, row by row.
+In the larger array nearly every rectangle has bytes that its worker has not claimed yet, in an extent that others write too. So it needs a round trip, and its blocks must be read and saved.
+Without chunks a row is one record, and an update rewrites whole rows: 900 us.

@@ -127,6 +127,10 @@ class RawArray {
   /// takes 2 MiB of memory, or one byte for each record if that is more. Batches of thousands are
   /// fastest. `indices` and `records` may lie in checkouts, even of the records that are written.
   void scatter(std::span<const std::uint64_t> indices, std::span<const std::byte> records) const;
+  /// Like `scatter`, but for ranges, whose records lie back to back in `from`. Blocks that are
+  /// cached are changed there, so it suits a few blocks that are written again and again. It may
+  /// take a round trip for each extent that others write too.
+  void put_scattered(std::span<const Range> ranges, std::span<const std::byte> from) const;
 
   /// Starts the work that later checkouts of these ranges would wait for, and returns at once. That
   /// work is the fetches, and for writes also the messages that make the later claims quick. No
@@ -258,6 +262,9 @@ class Array : public RawArray {
   }
   void scatter(std::span<const std::uint64_t> indices, std::span<const T> records) const {
     RawArray::scatter(indices, std::as_bytes(records));
+  }
+  void put_scattered(std::span<const Range> ranges, std::span<const T> from) const {
+    RawArray::put_scattered(ranges, std::as_bytes(from));
   }
   /// Reads or writes one record. Each call costs as much as a checkout, so in a loop prefer ranges.
   T get(std::uint64_t index) const { return read({index, index + 1})[0]; }

@@ -13,3 +13,5 @@
 **search-sieve.patch** finds a query's last few neighbours in flat loops without branches. It is no faster ([search-by-leaf.md](../search-by-leaf.md)).
 
 **gravity-warmer.patch** has the loop over pairs prefetch what the next leaf needs, and **gravity-pipeline.patch** takes each distance a few pairs ahead. They gain at most 2% ([leaner-gravity.md](../leaner-gravity.md)). No test has run with these three.
+
+**end-of-an-item.patch** has a program say that it has finished an item of a share. It breaks most programs that use one ([one-loop.md](../one-loop.md)).

@@ -8,8 +8,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from ._described import Bodies, meta_of_cut, meta_of_field
 from ._records import Records, Row
-from ._selection import (Axis, Selection, are_whole, is_run, numpy_index, pieces, run_starts,
-                         select, starts_by_axis)
+from ._selection import (PLAIN_INDICES, Axis, Selection, are_whole, box_of, is_run, numpy_index,
+                         pieces, run_starts, select, starts_by_axis)
 from .errors import UsageError
 
 Rows = Union[int, slice]
@@ -21,8 +21,6 @@ _PIECE_BYTES = 2 << 20
 _LISTED_BYTES = 64 << 20
 # With gaps up to this, reading everything and skipping in memory is faster than asking for each.
 _MAX_GAP_BYTES = 4096
-
-PLAIN_INDICES = (int, np.int64)
 
 
 class Readable:
@@ -95,6 +93,10 @@ class Readable:
         if type(key) is slice and key.step is None:
             rows = range(len(self))[key]
             return Bodies.of(self._get_rows(rows.start, len(rows)), self._meta)
+        if type(key) is tuple and not self._meta and (box := box_of(key, self.shape)):
+            result = np.empty(box.lengths, self._row.dtype)
+            if self._try_get_box(box.firsts, result):
+                return result.reshape(box.shape)[()]
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
         result = np.empty(chosen.lengths, dtype)
@@ -108,6 +110,11 @@ class Readable:
                 result[place] = records[self._within_records(chosen)]
         result = result.reshape(chosen.shape + dtype.shape)
         return Bodies.of(result, self._meta_of(chosen))[()]
+
+    def _try_get_box(self, firsts: list[int], into: NDArray[Any]) -> bool:
+        if self._row.chunks:
+            self._native.get_chunks([[first] for first in firsts], into)
+        return bool(self._row.chunks)
 
     def _meta_of(self, chosen: Selection) -> Mapping[str, str]:
         if not are_whole(chosen.axes[1:], self._row.shape):

@@ -1,13 +1,15 @@
 """Turns the key of x[key], however it is spelled, into one standard form."""
 import math
 import operator
-from typing import Any, Iterator, NamedTuple, Sequence, Union
+from typing import Any, Iterator, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
 from numpy.typing import NDArray
 
 Axis = Union[range, NDArray[np.int64]]
 """The chosen indices along one axis, in order."""
+
+PLAIN_INDICES = (int, np.int64)
 
 
 class Selection(NamedTuple):
@@ -20,6 +22,34 @@ class Selection(NamedTuple):
     @property
     def lengths(self) -> tuple[int, ...]:
         return tuple(len(axis) for axis in self.axes)
+
+
+class Box(NamedTuple):
+    """A selection that has one run of indices along each axis."""
+
+    firsts: list[int]
+    lengths: list[int]
+    shape: list[int]
+
+
+def box_of(key: tuple[Any, ...], shape: tuple[int, ...]) -> Optional[Box]:
+    """The quick way for the commonest keys. None for any other, and for an empty selection."""
+    if len(key) != len(shape):
+        return None
+    firsts, lengths, kept = [], [], []
+    for part, length in zip(key, shape):
+        if type(part) is slice:
+            first, stop, step = part.indices(length)
+            if step != 1 or stop <= first:
+                return None
+            kept.append(count := stop - first)
+        elif type(part) in PLAIN_INDICES and 0 <= part < length:
+            first, count = int(part), 1
+        else:
+            return None
+        firsts.append(first)
+        lengths.append(count)
+    return Box(firsts, lengths, kept)
 
 
 def select(key: Any, shape: tuple[int, ...]) -> Selection:

@@ -3,7 +3,7 @@ import contextlib
 import math
 import operator
 import uuid
-from typing import Any, ContextManager, Optional, Sequence, Union
+from typing import Any, Callable, ContextManager, Optional, Sequence, Union
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 from . import _attempts, _masks, _native, _views
 from ._native import Intent
 from ._places import Place, locked
-from ._readable import PLAIN_INDICES, Readable, Rows, fields_of
+from ._readable import Readable, Rows, fields_of
 from ._records import Records, Row, as_values
-from ._selection import Axis, Selection, are_whole, is_run, run_starts, select, starts_by_axis
+from ._selection import (PLAIN_INDICES, Axis, Selection, are_whole, box_of, is_run, run_starts,
+                         select, starts_by_axis)
 from .errors import UsageError, _describe
 
 
@@ -52,6 +53,12 @@ class Array(Readable):
         """Loops over single numbers are common, and the general way would be most of their time."""
         return self._holds_numbers and type(key) in PLAIN_INDICES and 0 <= key < len(self)
 
+    def _try_get_box(self, firsts: list[int], into: NDArray[Any]) -> bool:
+        """Of a matrix's cached rows, it copies only the chosen columns."""
+        if self._row.chunks or self._records_per_row != 1 or len(firsts) != 2:
+            return super()._try_get_box(firsts, into)
+        return self._native.try_get_columns(firsts[0], len(into), firsts[1] * into.itemsize, into)
+
     def __setitem__(self, key: Any, value: Any) -> None:
         """`x[indices] = values` is a scatter: of repeated indices the last wins, as in NumPy.
         Fields are matched by name, as in h5py. A masked value is stored as NaN, NaT or empty text,
@@ -64,6 +71,12 @@ class Array(Readable):
         if self._is_one_number(key) and isinstance(value, (int, float, np.number)):
             self._native.put([key], np.asarray(value, self.dtype).reshape(1))
             return _views.show_write(lambda: Place(self.name, key, key + 1))
+        if (self._row.chunks and type(key) is tuple and type(value) is np.ndarray
+                and value.dtype == self._row.dtype and (box := box_of(key, self.shape))
+                and list(value.shape) == box.shape):
+            starts, rows = [[first] for first in box.firsts], box.lengths[0]
+            self._write_whole(self._native.put_chunks, starts, value.reshape(box.lengths))
+            return _views.show_write(lambda: Place(self.name, starts[0][0], starts[0][0] + rows))
         _masks.check_indices(key)
         chosen = select(key, self.shape)
         dtype = self._dtype_of(chosen.fields)
@@ -76,14 +89,19 @@ class Array(Readable):
         values = values.reshape(chosen.lengths + dtype.shape)
         if values.size == 0:
             return None
+        needs_no_copy = values.dtype == dtype and values.flags.c_contiguous
+        self._write_whole(self._assign, chosen, values, needs_no_copy)
+        return _views.show_write(lambda: Place.covering(self.name, chosen.axes[0]))
+
+    def _write_whole(self, write: Callable[..., None], *arguments: Any) -> None:
+        """If `write` fails after a part of it was written, the epoch can't commit."""
         parts_before = _native.parts_written()
         try:
-            self._assign(chosen, values, values.dtype == dtype and values.flags.c_contiguous)
+            write(*arguments)
         except BaseException as error:
             if _native.parts_written() != parts_before:
                 self._native.note_torn_write(_describe(error))
             raise
-        return _views.show_write(lambda: Place.covering(self.name, chosen.axes[0]))
 
     def _assign(self, chosen: Selection, values: NDArray[Any], needs_no_copy: bool) -> None:
         outer = self._record_axes

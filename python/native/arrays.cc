@@ -73,6 +73,23 @@ void get(const ArrayHandle& handle, const py::object& first_records, const py::b
   });
 }
 
+/// Fills `into` with equal parts of `count` records, each from byte `offset` on. False unless all
+/// of them are cached.
+bool try_get_columns(const ArrayHandle& handle, std::uint64_t first, std::uint64_t count,
+                     std::size_t offset, const py::buffer& into) {
+  const WritableBuffer buffer(into);
+  const std::size_t bytes = buffer.bytes().size() / std::max<std::uint64_t>(count, 1);
+  if (offset + bytes > handle.array.info().record_bytes) throw py::value_error("no such columns");
+  return handle.call([&](const RawArray& array) {
+    std::byte* to = buffer.bytes().data();
+    for (std::uint64_t row = first; row < first + count; ++row, to += bytes) {
+      if (!array.cached(row)) return false;
+      std::memcpy(to, array.read({row, row + 1}).data() + offset, bytes);
+    }
+    return true;
+  });
+}
+
 /// Writes `from` to equally long runs of records.
 void put(const ArrayHandle& handle, const py::object& first_records, const py::buffer& from) {
   const Starts starts = numbers_of<std::uint64_t>(first_records);
@@ -162,6 +179,7 @@ void bind_arrays(py::module_& module) {
       .def("is_derived", [](Handle self) { return self.array.is_derived(); })
       .def("records_per_extent", [](Handle self) { return self.array.records_per_extent(); })
       .def("get", get)
+      .def("try_get_columns", try_get_columns)
       .def("put", put)
       .def("claim", claim)
       .def("note_torn_write",

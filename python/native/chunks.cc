@@ -8,6 +8,7 @@ namespace {
 
 /// Each put may wait for a claim. That takes about as long as to scatter this many records.
 constexpr std::uint64_t kLeastRecordsToPut = 2048;
+constexpr std::uint64_t kMostCloseExtents = 4;
 
 dataflow::ChunkGrid grid_of(const ArrayInfo& array) {
   auto grid = dataflow::ChunkGrid::of(array);
@@ -32,8 +33,25 @@ bool is_one_scatter(const RawArray& array, std::size_t ranges, std::size_t bytes
   return bytes / array.info().record_bytes < ranges * kLeastRecordsToPut;
 }
 
+/// Whether the ranges lie in so few extents that claiming those in turn is cheap.
+bool are_close(const RawArray& array, std::span<const Range> ranges) {
+  const std::uint64_t per_extent = array.records_per_extent();
+  std::uint64_t extents = 0, last = UINT64_MAX;
+  for (const Range range : ranges) {
+    const std::uint64_t first = range.begin / per_extent;
+    extents += first != std::exchange(last, (range.end - 1) / per_extent) ? 1 : 0;
+    extents += last - first;
+  }
+  return extents <= kMostCloseExtents;
+}
+
 void put_ranges(const RawArray& array, std::span<const Range> ranges,
                 std::span<const std::byte> from) {
+  if (is_one_scatter(array, ranges.size(), from.size()) && are_close(array, ranges)) {
+    array.put_scattered(ranges, from);
+    ++t_parts_written;
+    return;
+  }
   if (is_one_scatter(array, ranges.size(), from.size())) {
     return scatter_part(array, indices_in(ranges), from);
   }

@@ -32,6 +32,16 @@ Range records_of(const ArrayState& array, uint64_t first, size_t bytes) {
   return range;
 }
 
+void check_ranges(const ArrayState& array, std::span<const Range> ranges, size_t room) {
+  uint64_t bytes = 0;
+  for (const Range range : ranges) {
+    array.check_bounds(range);
+    bytes += range.size() * array.info.record_bytes;
+  }
+  if (bytes == room) return;
+  throw UsageError(fmt::format("the ranges have {} bytes, but there is room for {}", bytes, room));
+}
+
 /// Limits `wanted`, so that the windows of all threads together take at most a sixteenth of
 /// `frames`.
 uint64_t window_blocks(const ArrayState& array, uint64_t wanted, uint64_t frames) {
@@ -183,6 +193,17 @@ void RawArray::get_scattered(std::span<const Range> ranges, std::span<std::byte>
     }
     return;
   }
+  // Hits need no lock, so only the ranges from the first miss on go to the loop.
+  check_ranges(array, ranges, into.size());
+  for (; !ranges.empty(); ranges = ranges.subspan(1)) {
+    const detail::Hit hit = detail::try_hit(&array, ranges[0]);
+    if (hit.pin == nullptr) break;
+    const size_t bytes = ranges[0].size() * array.info.record_bytes;
+    std::memcpy(into.data(), hit.data, bytes);
+    detail::unpin(hit.pin);
+    into = into.subspan(bytes);
+  }
+  if (ranges.empty() && array.client->allows_hits()) return;
   ReadGuard(array, attempt_).read<void>([&](Attempt& attempt) {
     return attempt.access().get_scattered(array.id, ranges, into);
   });
@@ -201,6 +222,19 @@ void RawArray::scatter(std::span<const uint64_t> indices,
   records = outside_cache(array, records, copied_records);
   array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
     return attempt.access().scatter(array.id, order, records);
+  });
+  array.client->rules().note_write();
+}
+
+void RawArray::put_scattered(std::span<const Range> ranges, std::span<const std::byte> from) const {
+  const Target target = for_writing(state_, attempt_);
+  const ArrayState& array = target.array;
+  check_ranges(array, ranges, from.size());
+  if (from.empty()) return;
+  std::vector<std::byte> copied;
+  from = outside_cache(array, from, copied);
+  array.client->runtime().change<void>(target.attempt, [&](Attempt& attempt) {
+    return attempt.access().put_scattered(array.id, ranges, from);
   });
   array.client->rules().note_write();
 }

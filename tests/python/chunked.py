@@ -118,6 +118,30 @@ def transpose(job):
     job.phase("check", lambda phase: assert_array_equal(twice[:], 2 * model.T))
 
 
+def rectangles(job):
+    """The workers' columns share blocks. Those of 3-byte elements have padding, and the larger
+    arrays don't fit in the caches."""
+    for name, dtype, chunks in ("wide", "f8", (40, 90)), ("odd", "S3", 64), ("rows", "i2", None):
+        x = job.array(name, (1200, 600), dtype, chunks=chunks)
+        model, random = np.zeros(x.shape, dtype), np.random.default_rng(3)
+        for epoch in range(3):
+            for step in range(450):
+                owner, (height, width) = step % job.size, random.integers(1, 60, 2)
+                row, column = random.integers(340 if step % 2 else 20), random.integers(140)
+                row, column = (row * 3, column + 200 * owner) if chunks else (row + 400 * owner, 0)
+                key = np.s_[row:row + height, column + 1:column + width + 1]
+                key = (row, key[1]) if step % 7 == 0 else key
+                values = random.integers(999, size=model[key].shape).astype(dtype)
+                if owner == job.rank and step % 5:
+                    assert_array_equal(x[key], model[key], strict=True)
+                if owner == job.rank:
+                    x[key] = values
+                model[key] = values
+            job.sync()
+            assert_array_equal(x[:], model)
+            assert x[epoch, 7] == model[epoch, 7] and np.isscalar(x[epoch, 7])
+
+
 def overlap(job):
     x = job.array("x", (100, 100), chunks=10)
     x[:50, 30 * job.rank:30 * job.rank + 31] = 1

@@ -20,7 +20,7 @@ def run(start, program):
                  "--", sys.executable, chunked.__file__, program, env=ENVIRONMENT)
 
 
-@pytest.mark.parametrize("program", ["indexing", "other_calls", "transpose"])
+@pytest.mark.parametrize("program", ["indexing", "other_calls", "transpose", "rectangles"])
 def test_a_chunked_array_behaves_as_numpys(start, program):
     run(start, program).succeeds()
 

@@ -284,13 +284,54 @@ Task<> Access::scatter(ArrayId array, ScatterOrder& order, std::span<const std::
   context_.counters.add(Counter::records_scattered, records.size() / shape.record_bytes());
 }
 
+/// It takes no frame, so once the claim is granted only an abort can stop it.
+Task<> Access::put_scattered(ArrayId array, std::span<const Range> ranges,
+                             std::span<const std::byte> from) {
+  const ArrayShape shape = shape_of(array, ranges);
+  EA_CHECK(shape.bytes_of(ranges) == from.size());
+  co_await claim_all(shape, ranges);
+  std::vector<std::pair<BlockId, Interval>> parts;
+  for (Range range : ranges) {
+    while (!range.empty()) {
+      const Segment segment = shape.take_block(range);
+      parts.emplace_back(segment.block, segment.bytes);
+    }
+  }
+  const auto take = [&from](Interval bytes) {
+    return std::exchange(from, from.subspan(bytes.size())).first(bytes.size());
+  };
+  Turn turn(context_.loop);
+  for (auto part = parts.begin(); part != parts.end();) {
+    if (turn.is_over()) co_await turn.yield();
+    const BlockId block = part->first;
+    const auto end =
+        std::find_if(part, parts.end(), [=](const auto& each) { return each.first != block; });
+    const Writer::Permit permit = co_await writer_.permit(extent_of(block));
+    if (Cache::Entry* const entry = cache_.find(block)) {
+      cache_.note_reuse(*entry);
+      for (; part != end; ++part)
+        writer_.write(permit, *entry, part->second.begin, take(part->second), shape.used_bytes());
+      continue;
+    }
+    const Writer::Permit to_post = co_await writer_.permit_to_post(extent_of(block));
+    while (!writer_.can_post(block)) co_await writer_.wait_to_post(block);
+    std::byte* const contents = writer_.begin_post(to_post, block);
+    IntervalSet written;
+    for (; part != end; ++part) {
+      const Interval padded = shape.with_padding(part->second);
+      std::byte* const padding = std::ranges::copy(take(part->second), contents + padded.begin).out;
+      std::fill(padding, contents + padded.end, std::byte{0});
+      written.add(padded);
+    }
+    writer_.post(to_post, block, written, contents);
+  }
+  context_.counters.add(Counter::write_checkouts, parts.size());
+}
+
 Task<> Access::get_scattered(ArrayId array, std::span<const Range> ranges,
                              std::span<std::byte> into) {
   const ArrayShape shape = shape_of(array, ranges);
-  if (const uint64_t bytes = shape.bytes_of(ranges); bytes != into.size()) {
-    throw UsageError(
-        fmt::format("the ranges have {} bytes, but there is room for {}", bytes, into.size()));
-  }
+  EA_CHECK(shape.bytes_of(ranges) == into.size());
   std::vector<WantedBytes> wanted;
   for (Range range : ranges) {
     while (!range.empty()) {

@@ -64,6 +64,8 @@ class Access {
   std::optional<OpenWrite> try_write(const BlockPart& part, Intent intent);
   /// As in RawArray. `order` has the indices.
   Task<> scatter(ArrayId array, ScatterOrder& order, std::span<const std::byte> records);
+  Task<> put_scattered(ArrayId array, std::span<const Range> ranges,
+                       std::span<const std::byte> from);
   /// Copies the ranges into `into`, back to back.
   Task<> get_scattered(ArrayId array, std::span<const Range> ranges, std::span<std::byte> into);
 

@@ -3,6 +3,8 @@
 namespace epocharray {
 namespace {
 
+constexpr size_t kLeastBytesToDeflate = 16 << 10;
+
 /// Removes and returns the calls from the chosen workers. Both lists keep their order.
 std::vector<Incoming> take_if(std::vector<Incoming>& calls,
                               const std::function<bool(WorkerId)>& is_chosen) {
@@ -32,6 +34,14 @@ void Rounds::receive(Incoming call) {
   }
   arrived_[kind].push_back(std::move(call));
   arrival_.notify_all();
+}
+
+Payload Rounds::pack(std::string part) {
+  if (part.size() >= kLeastBytesToDeflate) {
+    const std::string packed = deflated(part);
+    if (packed.size() + 1 < part.size()) part = kDeflated + packed;
+  }
+  return Payload::of(Buffer::of(std::move(part)));
 }
 
 Task<Payload> Rounds::part_of(wire::Round::Kind kind, size_t arrival) {

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/deflate.h"
 #include "rpc/peers.h"
 
 namespace epocharray {
@@ -32,25 +33,36 @@ class Rounds {
     const Finally end([this] { state_ = State::between_rounds; });
     for (size_t child = 0; child < children_.size(); ++child) {
       const Payload payload = co_await part_of(kind, child);
-      merge(part, wire::parse<Part>(payload.bytes.view()));
+      merge(part, unpack<Part>(payload));
     }
     if (!parent_) {
       state_ = State::deciding;
       co_await decide(part);
     }
-    Payload payload = Payload::of(Buffer::of(part.SerializeAsString()));
+    Payload payload = pack(part.SerializeAsString());
     if (parent_) {
       part.Clear();
       payload = co_await ask_parent(kind, std::move(payload));
     }
     answer_children(kind, payload);
-    co_return wire::parse<Part>(payload.bytes.view());
+    co_return unpack<Part>(payload);
   }
 
   /// Answers those of the waiting children for which `is_due` is true.
   void release(const std::function<bool(WorkerId)>& is_due);
 
  private:
+  /// A long part travels deflated, behind this byte, with which no message of Protocol Buffers
+  /// begins. A parent sends it to each child in turn, and a large sort's lists shrink to a ninth.
+  static constexpr char kDeflated = 0;
+  static Payload pack(std::string part);
+  template <class Part>
+  static Part unpack(const Payload& payload) {
+    const std::string_view bytes = payload.bytes.view();
+    if (!bytes.starts_with(kDeflated)) return wire::parse<Part>(bytes);
+    return wire::parse<Part>(inflated(bytes.substr(1)));
+  }
+
   Task<Payload> part_of(wire::Round::Kind kind, size_t arrival);
   Task<Payload> ask_parent(wire::Round::Kind kind, Payload part);
   void answer_children(wire::Round::Kind kind, const Payload& decision);

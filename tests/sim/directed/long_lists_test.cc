@@ -45,6 +45,23 @@ TEST(LongLists, DiscardsGoOutInPieces) {
   EXPECT_EQ(longest_list({fill, discard, read_all}, runs_of), 1024);
 }
 
+TEST(LongLists, ASyncsLongListsTravelDeflated) {
+  static constexpr uint64_t kChanged = 20'000;
+  const Body scatter = [](Client& client) -> Task<> {
+    co_await create(client, 2 * kChanged * kBlockBytes);
+    if (client.rank_info().rank != 1) co_return;
+    std::vector<uint64_t> indices;
+    for (uint64_t block = 0; block < kChanged; ++block) indices.push_back(2 * block * kBlockBytes);
+    const bool granted = co_await client.scatter(kArray, std::move(indices));
+    EXPECT_TRUE(granted);
+  };
+  Script script({.machines = {1, 1}, .disk_bytes = uint64_t{2} << 30}, {scatter, do_nothing});
+  // Each of those blocks takes a byte of the plain list, on its way up and again on its way down.
+  const uint64_t bytes = script.finish()["sync_link_bytes"];
+  EXPECT_GT(bytes, 0);
+  EXPECT_LT(bytes, kChanged / 2);
+}
+
 TEST(LongLists, AScatterIsResolvedInPieces) {
   static constexpr uint64_t kExtents = 9000;
   const Body scatter = [](Client& client) -> Task<> {

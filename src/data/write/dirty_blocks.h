@@ -81,6 +81,7 @@ class DirtyBlocks {
   bool relieve();
   /// Makes every dirty block due from now on.
   void drain();
+  bool is_draining() const { return is_draining_; }
 
   // ---- The flusher's side
 

@@ -11,6 +11,8 @@ constexpr Duration kLongestTick = std::chrono::milliseconds(250);
 constexpr int kTicksToStall = 8;
 /// If the other writers have found the replica slow, a new connection is unlikely to help.
 constexpr int kTicksToStallIfSlow = 2;
+/// The whole job then waits for these few blocks, and a move costs only their extents.
+constexpr int kTicksToStallInSync = 4;
 constexpr int kStallOverUsualWait = 4;
 
 size_t window_for(size_t buffers, const Roster& roster) {
@@ -97,9 +99,10 @@ void Flights::leave(Copy& copy) {
   if (left == window_ / 2) on_room_(copy.replica);
 }
 
-Task<std::vector<WorkerId>> Flights::find_stalled() {
+Task<std::vector<WorkerId>> Flights::find_stalled(bool does_sync_wait) {
   while (unanswered_.empty()) co_await began_.wait();
   co_await sleep(context_.loop, tick_);
+  const int usual_ticks = does_sync_wait ? kTicksToStallInSync : kTicksToStall;
   std::vector<WorkerId> stalled;
   for (auto& [replica, copies] : unanswered_) {
     const Weights::Machine machine = peers_.machine_of(replica);
@@ -107,7 +110,7 @@ Task<std::vector<WorkerId>> Flights::find_stalled() {
     Duration longest{};
     for (Copy& copy : copies) {
       if (copy.call.empty()) continue;
-      if (++copy.unanswered_ticks >= (is_slow ? kTicksToStallIfSlow : kTicksToStall))
+      if (++copy.unanswered_ticks >= (is_slow ? kTicksToStallIfSlow : usual_ticks))
         longest = std::max(longest, context_.loop.now() - copy.sent);
     }
     // A copy that leaves this worker's disk has to take its link and its processor.

@@ -76,9 +76,10 @@ class Flights {
 
   /// Waits for the next tick at which blocks are under way, and returns the replicas that are
   /// *stalled* then: those that have left a block unanswered for longer than it takes to replace a
-  /// connection, and for much longer than other replicas do. One of low weight gets less time. This
-  /// worker itself counts only if the weights show that its disk is slow.
-  Task<std::vector<WorkerId>> find_stalled();
+  /// connection, and for much longer than other replicas do. One of low weight gets less time, and
+  /// so do all while a sync waits. This worker itself counts only if the weights show that its disk
+  /// is slow.
+  Task<std::vector<WorkerId>> find_stalled(bool does_sync_wait);
 
   /// The extents of the blocks that the replica has yet to answer for.
   std::set<ExtentId> extents_at(WorkerId replica) const;

@@ -259,7 +259,8 @@ Task<> Writer::watch_replicas() {
     const bool was_at_limit = is_at_own_limit();
     const uint64_t delivered = flights_.blocks_delivered();
     const Time began = context_.loop.now();
-    const std::vector<WorkerId> stalled = co_await flights_.find_stalled();
+    const std::vector<WorkerId> stalled =
+        co_await flights_.find_stalled(dirty_blocks_.is_draining());
     if (was_at_limit && is_at_own_limit()) {
       pace_.note_flushed(flights_.blocks_delivered() - delivered, context_.loop.now() - began);
       limit_backlog();

@@ -83,6 +83,21 @@ TEST(Moves, NewExtentsLeaveAStalledReplica) {
   EXPECT_GT(play(create_empty, {{.at = 1s}}, Commit::is_early)["replicas_abandoned"], 0);
 }
 
+TEST(Moves, ASyncThatWaitsLeavesAStalledReplicaSooner) {
+  Scenario scenario{.machines = {1, 1, 1, 1}};
+  scenario.failure_timeout = 5s;
+  scenario.keeps_sick_machines = true;
+  // So few blocks that the program does not wait for them before the sync.
+  const Body write = body_of({{.at = 1s, .blocks = {0, 1}}});
+  Script script(scenario, {create_empty, write, read_all, do_nothing});
+  script.run_to_epoch(1);
+  const Duration began = script.cluster.world.now();
+  script.faults.hold_writes(script.machine(1), 4s);
+  script.run_to_epoch(2);
+  EXPECT_LT(script.cluster.world.now() - began, 1s + 1800ms);
+  EXPECT_GT(script.finish()["replicas_abandoned"], 0);
+}
+
 TEST(Moves, RewrittenExtentsLeaveAStalledReplica) {
   EXPECT_GT(play(create_and_fill, {{.at = 1s}}, Commit::waits)["replicas_abandoned"], 0);
 }

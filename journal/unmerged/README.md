@@ -15,3 +15,5 @@
 **gravity-warmer.patch** has the loop over pairs prefetch what the next leaf needs, and **gravity-pipeline.patch** takes each distance a few pairs ahead. They gain at most 2% ([leaner-gravity.md](../leaner-gravity.md)). No test has run with these three.
 
 **end-of-an-item.patch** has a program say that it has finished an item of a share. It breaks most programs that use one ([one-loop.md](../one-loop.md)).
+
+**pruned-planes.patch** gives each cell of the load's routing grid a tree of only the planes that cut it. With many buckets it is slower ([waits-at-size.md](../waits-at-size.md)).

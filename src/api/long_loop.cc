@@ -105,7 +105,9 @@ bool LongLoop::run_phases() {
   for (;;) {
     const auto body = [this](Phase& phase) { run_attempt(phase); };
     try {
-      if (!take_in(client_.phase(name_, body))) return true;
+      const bool goes_on = take_in(client_.phase(name_, body));
+      if (ran_out_at_) gate_.note_sync_at_end(now() - *std::exchange(ran_out_at_, {}));
+      if (!goes_on) return true;
     } catch (const RemakeDue&) {
       return false;
     }
@@ -189,6 +191,7 @@ void LongLoop::begin_phase(Assignment assignment) {
   set_quota(finished);
   has_other_machines_ = rank_info.machine_starts.size() > 2;
   look_ahead(items_.count - finished);
+  ran_out_at_.reset();
   gate_.begin_phase();
 }
 
@@ -241,8 +244,9 @@ void LongLoop::look_ahead(uint64_t items_waiting) {
   const std::lock_guard lock(handed_back_mutex_);
   for (int thread = 0; items_.may_hand_back && thread < client_.loop_threads(); ++thread) {
     const std::optional<ItemTimes> item = clocks_.item_of(thread);
-    gate_.set_hand_back(thread, is_behind_ && item && outlook.should_hand_back(*item) &&
-                                    !threads_that_handed_back_.contains(thread));
+    const bool may = is_behind_ && item && !threads_that_handed_back_.contains(thread);
+    gate_.set_hand_back(thread, {.if_unwritten = may && outlook.should_hand_back(*item),
+                                 .if_written = may && outlook.should_hand_back_at_save(*item)});
   }
 }
 
@@ -263,9 +267,23 @@ void LongLoop::wait_until_save_is_due() {
     const wire::SavePoll all = poll(!has_run_out, false);
     poll_time_ = std::max(poll_time_ - poll_time_ / kPollsRemembered, now() - asked);
     look_ahead(all.items_waiting());
-    if (is_save_due(all)) return all.has_work() && has_other_machines_ ? get_ready() : void();
+    if (is_save_due(all)) return begin_save(all);
     gate_.reopen();
   }
+}
+
+void LongLoop::begin_save(const wire::SavePoll& all) {
+  if (!all.has_work()) {
+    ran_out_at_ = now();
+    return;
+  }
+  if (is_logged(LogLevel::debug) && client_.rank_info().rank == 0) {
+    write_log_line(LogLevel::debug,
+                   fmt::format("a save of '{}' is due {}, after {:.1f} s, while {} items wait",
+                               name_, all.needs_room() ? "for room" : "by time",
+                               all.phase_s() / all.threads(), all.items_waiting()));
+  }
+  if (has_other_machines_) get_ready();
 }
 
 bool LongLoop::is_ready() const {
@@ -316,10 +334,6 @@ wire::SavePoll LongLoop::poll(bool has_work, bool is_unready) {
   *mine.mutable_pace() = clocks.in_loop;
   mine.set_items_waiting(client_.runtime().enter(
       [](Worker& worker) { return worker.attempt() ? worker.attempt()->work().size() : 0; }));
-  {
-    const std::lock_guard lock(handed_back_mutex_);
-    mine.set_has_handed_back(!handed_back_.empty());
-  }
   mine.set_threads(client_.loop_threads());
   mine.set_cores(client_.loop_threads() * cores_per_thread());
   mine.set_phase_s(times.phase_s);
@@ -441,7 +455,9 @@ void LongLoop::run_item(uint64_t item) {
   client_.contribute({}, [&](Contribution& to) { to.add(held.outcome()); });
 }
 
-/// What the item has claimed or written in this epoch would clash with a thief's writes.
+/// What the item has claimed or written in this epoch would clash with a thief's writes. Such an
+/// item waits for the next save, and asks for none: that would hold up all the items that still
+/// run (journal/waits-at-size.md).
 void LongLoop::hand_back(uint64_t item) {
   client_.runtime().count(Counter::items_handed_back, 1);
   const bool is_put_back =
@@ -450,9 +466,7 @@ void LongLoop::hand_back(uint64_t item) {
           monitoring::Use::others, [=](Attempt& attempt) { return attempt.work().put_back(item); });
   const std::lock_guard lock(handed_back_mutex_);
   threads_that_handed_back_.insert(Phase::thread_index());
-  if (is_put_back) return;
-  handed_back_.push_back({item, item + 1});
-  gate_.hurry_saver();
+  if (!is_put_back) handed_back_.push_back({item, item + 1});
 }
 
 }  // namespace epocharray::detail

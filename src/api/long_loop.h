@@ -57,6 +57,7 @@ class LongLoop {
   Weights::Machine recall_slow_link(Weights::Machine own);
   void look_ahead(uint64_t items_waiting);
   void wait_until_save_is_due();
+  void begin_save(const wire::SavePoll& all);
   bool is_ready() const;
   void get_ready();
   wire::SavePoll poll(bool has_work, bool is_unready);
@@ -103,8 +104,9 @@ class LongLoop {
   ItemClocks clocks_;
   bool had_slow_link_ = false;  // In this loop.
   std::chrono::duration<double> usual_item_time_{};
-  Duration poll_time_{};          // How long polls have lately taken, at most.
-  std::mutex handed_back_mutex_;  // Needless while no thread holds the gate.
+  std::optional<Time> ran_out_at_;  // When a poll found that no worker has work, in this phase.
+  Duration poll_time_{};            // How long polls have lately taken, at most.
+  std::mutex handed_back_mutex_;    // Needless while no thread holds the gate.
   /// Each does so only once, or an item that nobody steals would never end.
   std::set<int> threads_that_handed_back_;
   std::vector<Range> handed_back_;  // In this phase.

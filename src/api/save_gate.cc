@@ -168,8 +168,12 @@ void SaveGate::note_interrupted() {
 
 // ---- Phase's calls
 
+bool SaveGate::should_hand_back(const Thread& thread) {
+  return thread.has_written_in_epoch ? thread.hand_back.if_written : thread.hand_back.if_unwritten;
+}
+
 void SaveGate::end_if_handed_back(Thread& thread) {
-  if (!thread.should_hand_back) return;
+  if (!should_hand_back(thread)) return;
   thread.is_handed_back = true;
   throw EpochAborted("this item is handed back, since its machine is slow");
 }
@@ -202,7 +206,7 @@ bool SaveGate::safepoint(const std::function<void()>& release) {
   SaveGate& gate = *thread.gate;
   Lock lock(gate.mutex_);
   if (!gate.is_clean(thread)) return false;
-  if (!gate.is_pausing() && !thread.should_hand_back) {
+  if (!gate.is_pausing() && !should_hand_back(thread)) {
     gate.release(thread);  // A save could have begun here, and the times should show that.
     gate.hold(thread);
     return false;
@@ -269,7 +273,8 @@ void SaveGate::begin_item(uint64_t item) {
   thread.item = item;
   thread.has_written = thread.has_written_in_epoch = false;
   thread.depends_on_generation = thread.has_overlapped = false;
-  thread.should_hand_back = thread.is_handed_back = false;
+  thread.hand_back = {};
+  thread.is_handed_back = false;
 }
 
 void SaveGate::finish_item() { hold_within_item(*t_thread); }
@@ -387,9 +392,9 @@ std::vector<uint64_t> SaveGate::close() {
   return items_under_way();
 }
 
-void SaveGate::set_hand_back(int index, bool should_hand_back) {
+void SaveGate::set_hand_back(int index, HandBack when) {
   const Lock lock(mutex_);
-  threads_[index].should_hand_back = should_hand_back && threads_[index].item.has_value();
+  threads_[index].hand_back = threads_[index].item ? when : HandBack();
 }
 
 void SaveGate::run_before_sync(const std::function<void()>& before_sync) {
@@ -462,6 +467,13 @@ void SaveGate::end_loop() {
   state_ = State::stopped;
   is_in_use_ = false;
   for_threads_.notify_all();
+}
+
+void SaveGate::note_sync_at_end(Duration time) {
+  const Lock lock(mutex_);
+  const double seconds = std::chrono::duration<double>(time).count();
+  if (seconds > kDearSaveSeconds)
+    dear_wait_s_ = std::max(dear_wait_s_, seconds * double(threads_.size()));
 }
 
 SaveGate::Times SaveGate::times() const {

@@ -123,9 +123,13 @@ class SaveGate {
   bool is_held() const;
   /// Waits until no thread holds the gate, and returns the items that are under way.
   std::vector<uint64_t> close();
+  struct HandBack {
+    bool if_unwritten = false;  ///< If it has written nothing in this epoch.
+    bool if_written = false;
+  };
   /// Whether to hand back the item that the thread of this index runs, if it reaches a safepoint
   /// while it is clean.
-  void set_hand_back(int index, bool should_hand_back);
+  void set_hand_back(int index, HandBack when);
   /// Runs the program's `before_sync`, with the gate closed. Throws EpochAborted if a helper had to
   /// be let in meanwhile, which may have worked for an item that is under way.
   void run_before_sync(const std::function<void()>& before_sync);
@@ -148,6 +152,9 @@ class SaveGate {
     double last_wait_s = 0;  ///< For the save that began the phase, or a dear earlier one.
   };
   Times times() const;
+  /// The sync that ends a loop takes no longer than a save would have. So if it was dear, the next
+  /// loop need not find that out by a save.
+  void note_sync_at_end(Duration time);
 
  private:
   enum class State { open, closing, closed, stopped };
@@ -160,7 +167,7 @@ class SaveGate {
     bool is_waiting = false;
     bool has_run_out = false;
     bool must_end = false;  // Whether its item must end.
-    bool should_hand_back = false;
+    HandBack hand_back;
     std::atomic<bool> is_in_overlap = false;
     // Only the thread itself changes these. Other threads look at them only while it waits.
     bool has_written = false;           // A write that may not be repeated.
@@ -178,6 +185,7 @@ class SaveGate {
   void release(Thread& thread);
   void wait_to_hold(Lock& lock, Thread& thread);
   void hold_within_item(Thread& thread);
+  static bool should_hand_back(const Thread& thread);
   static void end_if_handed_back(Thread& thread);
   void note_helper();
   void admit_waiting_threads();

@@ -18,6 +18,8 @@ constexpr double kCaution = 1.5;
 constexpr double kLeastPartLeft = 0.25;
 /// A thief's item costs more than a usual one, and the thief has to finish its own first.
 constexpr double kRoundsToStartAgain = 2;
+/// The others' last items, which are mostly stolen ones, and a sync.
+constexpr double kRoundsUntilSave = 2;
 
 double ratio(double a, double b) { return b > 0 ? a / b : 0; }
 
@@ -73,10 +75,18 @@ bool Outlook::is_behind() const {
 }
 
 bool Outlook::should_hand_back(ItemTimes item) const {
+  return is_late_by(item, kRoundsToStartAgain);
+}
+
+bool Outlook::should_hand_back_at_save(ItemTimes item) const {
+  return is_late_by(item, kRoundsUntilSave + kRoundsToStartAgain);
+}
+
+bool Outlook::is_late_by(ItemTimes item, double rounds) const {
   if (usual_item_s_ == 0 || item.wall_s < rounds_to_be_overdue_ * usual_item_s_) return false;
   const double part_done =
       usual_pace_ < kLeastTellingPace ? 0 : item.cpu_s / (usual_pace_ * usual_item_s_);
-  return std::max(1 - part_done, kLeastPartLeft) * slowdown_ > rounds_left_ + kRoundsToStartAgain;
+  return std::max(1 - part_done, kLeastPartLeft) * slowdown_ > rounds_left_ + rounds;
 }
 
 }  // namespace epocharray

@@ -40,8 +40,12 @@ class Outlook {
   bool is_behind() const;
   /// Whether the loop ends much sooner if this item starts again elsewhere.
   bool should_hand_back(ItemTimes item) const;
+  /// The same for an item that can start again only after the loop's other items and a sync.
+  bool should_hand_back_at_save(ItemTimes item) const;
 
  private:
+  bool is_late_by(ItemTimes item, double rounds) const;
+
   double usual_item_s_;
   double usual_pace_;
   double slowdown_;

@@ -19,24 +19,52 @@ constexpr double kMostIdleShareWhenOverdue = 0.1;
 constexpr double kSecondsBetweenFailures = 600;
 constexpr double kFewThreads = 16;
 
+double unsaved_seconds(const wire::SavePoll& all) { return all.phase_s() / all.threads(); }
+
 /// What a save may cost. Where aborts are frequent, that is the work that they can be expected to
 /// undo, as in Young's formula. A loop that saved less often than it is aborted would never end.
 double worth_of_save_s(const wire::SavePoll& all) {
-  const double unsaved_s = all.phase_s() / all.threads();
+  const double unsaved_s = unsaved_seconds(all);
   return unsaved_s * std::max(kMostIdleShare, all.aborts_per_s() * unsaved_s / 2);
+}
+
+double seconds_for_items(wire::SavePoll all) {
+  all.clear_last_wait_s();
+  return idle_seconds_of_save(all);
 }
 
 /// All wait for the last thread to let go, which among thousands is several times as late as the
 /// mean one (journal/pace.md).
-bool is_overdue(wire::SavePoll all) {
-  const double unsaved_s = all.phase_s() / all.threads();
-  const double measured_s = idle_seconds_of_save(all);
-  all.clear_last_wait_s();
-  const double for_items_s = idle_seconds_of_save(all);
-  const double cost_s = std::max(measured_s, for_items_s * std::log(all.threads() / kFewThreads));
-  return unsaved_s >= std::clamp(std::sqrt(2 * cost_s * kSecondsBetweenFailures),
-                                 kSoonestOverdueSeconds, kLatestOverdueSeconds) &&
-         for_items_s <= kMostIdleShareWhenOverdue * unsaved_s;
+double cost_of_save_s(const wire::SavePoll& all) {
+  return std::max(idle_seconds_of_save(all),
+                  seconds_for_items(all) * std::log(all.threads() / kFewThreads));
+}
+
+bool is_overdue(const wire::SavePoll& all) {
+  return unsaved_seconds(all) >=
+             std::clamp(std::sqrt(2 * cost_of_save_s(all) * kSecondsBetweenFailures),
+                        kSoonestOverdueSeconds, kLatestOverdueSeconds) &&
+         seconds_for_items(all) <= kMostIdleShareWhenOverdue * unsaved_seconds(all);
+}
+
+/// Until about half of the first items have ended, a save would save little, and their longest
+/// holds may be yet to come.
+bool is_cheap(const wire::SavePoll& all) {
+  const bool is_early = all.held_s() > 0 && all.pace().wall_s() > 0 &&
+                        2 * static_cast<double>(all.pace().finished_items()) < all.threads();
+  return !is_early && cost_of_save_s(all) <= worth_of_save_s(all);
+}
+
+/// Whether the loop's own end comes so soon that a save costs more than a failure until then can be
+/// expected to. The last items may be far longer than the usual one, so this holds only for a time.
+bool ends_too_soon(const wire::SavePoll& all) {
+  const wire::Pace& pace = all.pace();
+  if (pace.finished_items() == 0 || unsaved_seconds(all) >= kLatestOverdueSeconds) return false;
+  const double rounds_left = static_cast<double>(all.items_waiting()) / all.threads() + 1;
+  const double left_s =
+      rounds_left * pace.finished_s() / static_cast<double>(pace.finished_items());
+  const double failures = left_s * std::max(1 / kSecondsBetweenFailures, all.aborts_per_s());
+  return cost_of_save_s(all) > failures * unsaved_seconds(all);
 }
 
 }  // namespace
@@ -48,7 +76,6 @@ void combine(wire::SavePoll& into, const wire::SavePoll& other) {
   into.set_is_awaited(into.is_awaited() || other.is_awaited());
   into.set_aborts_per_s(std::max(into.aborts_per_s(), other.aborts_per_s()));
   into.set_items_begun(into.items_begun() + other.items_begun());
-  into.set_has_handed_back(into.has_handed_back() || other.has_handed_back());
   into.set_is_unready(into.is_unready() || other.is_unready());
   into.set_items_waiting(into.items_waiting() + other.items_waiting());
   combine(*into.mutable_pace(), other.pace());
@@ -79,8 +106,8 @@ double idle_seconds_of_save(const wire::SavePoll& all) {
 bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
-  return all.needs_room() || all.is_awaited() || all.has_handed_back() || is_overdue(all) ||
-         idle_seconds_of_save(all) <= worth_of_save_s(all);
+  if (all.needs_room() || all.is_awaited()) return true;
+  return (is_overdue(all) || is_cheap(all)) && !ends_too_soon(all);
 }
 
 /// Each worker counts with one item more, so one that has begun none can work its way back.

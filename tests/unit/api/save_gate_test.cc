@@ -282,7 +282,21 @@ TEST_F(SaveGateTest, OnlyACleanItemIsHandedBackAndItMayNotWriteAfterwards) {
                 EXPECT_THROW(gate.was_handed_back(), EpochAborted);
               })});
   begun.wait();
-  for (int thread = 0; thread < 4; ++thread) gate.set_hand_back(thread, true);
+  for (int thread = 0; thread < 4; ++thread) gate.set_hand_back(thread, {true, true});
+  told.count_down();
+  finish();
+}
+
+TEST_F(SaveGateTest, AnItemThatHasWrittenIsHandedBackOnlyIfThatIsAskedFor) {
+  std::latch begun(1), told(1);
+  start({[&] {
+    SaveGate::repeatable([&] { gate.before_write(); });
+    begun.count_down();
+    told.wait();
+    EXPECT_NO_THROW(SaveGate::safepoint());
+  }});
+  begun.wait();
+  gate.set_hand_back(0, {.if_unwritten = true});
   told.count_down();
   finish();
 }
@@ -310,6 +324,9 @@ TEST_F(SaveGateTest, ADearSaveCountsInALaterLoopUnlessThatOverlapsItsSaves) {
   EXPECT_GT(wait_s_of_loop(false, 2100ms), 2);
   EXPECT_EQ(wait_s_of_loop(true, 0s), 0);
   EXPECT_GT(wait_s_of_loop(false, 0s), 2);
+  gate.note_sync_at_end(9s);
+  gate.note_sync_at_end(1s);  // Of a short loop in between.
+  EXPECT_EQ(wait_s_of_loop(false, 0s), 9);
 }
 
 TEST_F(SaveGateTest, NorWithADescribeThatTakesThatLock) {

@@ -62,6 +62,38 @@ TEST(SavePoll, ALoopThatIsAbortedOnceAMinuteSavesSeveralTimesInOne) {
   }
 }
 
+/// The poll of a loop in which so many items have ended, and so many wait. Each takes 4 s.
+wire::SavePoll with_items(wire::SavePoll all, uint64_t finished, uint64_t waiting) {
+  all.mutable_pace()->set_wall_s(all.phase_s());
+  all.mutable_pace()->set_finished_items(finished);
+  all.mutable_pace()->set_finished_s(4.0 * static_cast<double>(finished));
+  all.set_items_waiting(waiting);
+  return all;
+}
+
+TEST(SavePoll, NoSaveComesShortlyBeforeTheEndUnlessItIsNeededOrVeryLate) {
+  EXPECT_TRUE(is_save_due(with_items(poll_after(60, 4, 4), 150, 50)));
+  EXPECT_FALSE(is_save_due(with_items(poll_after(60, 4, 4), 150, 30)));
+  EXPECT_TRUE(is_save_due(with_items(poll_after(180, 4, 4), 450, 0)));
+  wire::SavePoll short_of_room = with_items(poll_after(60, 4, 4), 150, 0), aborted = short_of_room;
+  short_of_room.set_needs_room(true);
+  EXPECT_TRUE(is_save_due(short_of_room));
+  aborted.set_aborts_per_s(1.0 / 60);
+  EXPECT_TRUE(is_save_due(aborted));
+}
+
+TEST(SavePoll, TheFirstSaveWaitsUntilItemsHaveEnded) {
+  EXPECT_FALSE(is_save_due(with_items(poll_after(4, 0.001, 0.001), 4, 100)));
+  EXPECT_TRUE(is_save_due(with_items(poll_after(4, 0.001, 0.001), 5, 100)));
+  EXPECT_TRUE(is_save_due(with_items(poll_after(30, 0.001, 0.001), 4, 100)));
+}
+
+// A worker that is given a save interval reports no costs.
+TEST(SavePoll, ASaveWithoutCostsIsAlwaysDue) {
+  for (const uint64_t finished : {0, 100})
+    EXPECT_TRUE(is_save_due(with_items(poll_after(1, 0, 1), finished, 0)));
+}
+
 TEST(SavePoll, QuotasFollowTheWorkDoneAndStayWithinTheRoom) {
   EXPECT_EQ(quota_of(100, 10, 0, 0), 10);
   EXPECT_EQ(quota_of(3, 10, 50, 50), 1);

@@ -67,7 +67,7 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
               view_, scattered_, memory.write_buffers, scope_),
       accumulations_(context, peers, rounds, layout, access_, spill_, block_bytes_, scope_),
-      work_(context, peers),
+      work_(context, peers, [this](WorkerId victim) { fetcher_.spare(victim); }),
       cancel_tasks_([this] {
         scattered_.close();
         scope_.clear();

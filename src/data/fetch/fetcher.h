@@ -21,6 +21,9 @@ class Fetcher {
   Fetcher(Context& context, Peers& peers, const Layout& layout, Store& store, Cache& cache,
           PeerStats& peer_stats, Describe describe);
 
+  /// As in Routes.
+  void spare(WorkerId victim) { routes_.spare(victim); }
+
   /// Returns the buffer that holds the block: `into`, or a frame of the cache if a hedge won.
   /// Throws DataUnavailable if no copy is sound.
   Task<Buffer> committed(BlockId block, Buffer into);

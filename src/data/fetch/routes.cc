@@ -36,7 +36,7 @@ bool Routes::is_outweighed(WorkerId replica, WorkerId other) const {
 }
 
 /// The replica on this machine, or else the owner. But the other one, if that weighs much more or
-/// answers this worker much sooner.
+/// answers this worker much sooner. An owner that is spared changes places with the backup.
 WorkerId Routes::first_choice(Placement placement) {
   const WorkerId self = peers_.self();
   const Roster& roster = peers_.roster();
@@ -45,8 +45,14 @@ WorkerId Routes::first_choice(Placement placement) {
   if (owner == self) return backup;
   if (roster.same_machine(backup, self)) return is_outweighed(backup, owner) ? owner : backup;
   const bool may_compare_times = !roster.same_machine(owner, self) && !is_outweighed(backup, owner);
-  if (!is_outweighed(owner, backup) && !(may_compare_times && times_.should_avoid(owner, backup)))
-    return owner;
+  const auto is_spared = [&](WorkerId id) {
+    return spared_machines_.contains(roster.member(id).machine);
+  };
+  const auto is_late = [&] {
+    return is_spared(owner) && !is_spared(backup) ? !times_.should_avoid(backup, owner)
+                                                  : times_.should_avoid(owner, backup);
+  };
+  if (!is_outweighed(owner, backup) && !(may_compare_times && is_late())) return owner;
   context_.counters.add(Counter::owners_avoided);
   return backup;
 }

@@ -1,6 +1,7 @@
 // The ways by which a block can come from one of its replicas.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/ownership/layout.h"
@@ -73,6 +74,10 @@ class Routes {
 
   Routes(Context& context, Peers& peers, Cache& cache, PeerStats& peer_stats);
 
+  /// For a worker whose items this one has stolen. Its machine is behind, and all of its thieves
+  /// want its extents, whose backups lie on many others. So for this epoch those come first.
+  void spare(WorkerId victim) { spared_machines_.insert(peers_.roster().member(victim).machine); }
+
   /// Whether the weights say that `other` should be read in place of `replica`. A replica on this
   /// machine is outweighed only for a slow disk, since the other is behind the same link.
   bool is_outweighed(WorkerId replica, WorkerId other) const;
@@ -99,6 +104,7 @@ class Routes {
   Cache& cache_;
   FetchTimes& times_;
   Stampedes& stampedes_;
+  std::set<int> spared_machines_;
 };
 
 }  // namespace epocharray

@@ -36,8 +36,8 @@ Duration pause_after(Duration waited) {
 
 }  // namespace
 
-WorkQueue::WorkQueue(Context& context, Peers& peers)
-    : context_(context), peers_(peers), changed_(context.loop) {}
+WorkQueue::WorkQueue(Context& context, Peers& peers, std::function<void(WorkerId)> on_steal)
+    : context_(context), peers_(peers), on_steal_(std::move(on_steal)), changed_(context.loop) {}
 
 void WorkQueue::open(Assignment assignment) {
   items_ = std::move(assignment.items);
@@ -176,6 +176,7 @@ Task<> WorkQueue::steal() {
   if (!items_.empty()) context_.counters.add(Counter::steals);
   if (!roster.same_machine(found.fullest, peers_.self())) {
     context_.counters.add(Counter::items_from_other_machines, size());
+    if (on_steal_ && !items_.empty()) on_steal_(found.fullest);
   }
 }
 

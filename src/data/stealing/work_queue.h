@@ -10,7 +10,8 @@ namespace epocharray {
 /// the epoch, so each item runs once in an attempt that commits. Lives for one epoch.
 class WorkQueue {
  public:
-  WorkQueue(Context& context, Peers& peers);
+  /// `on_steal` is told of each worker on another machine from which this one has got items.
+  WorkQueue(Context& context, Peers& peers, std::function<void(WorkerId)> on_steal = nullptr);
 
   /// Begins the epoch's next loop.
   void open(Assignment assignment);
@@ -95,6 +96,7 @@ class WorkQueue {
 
   Context& context_;
   Peers& peers_;
+  const std::function<void(WorkerId)> on_steal_;
   std::deque<Range> items_;
   uint64_t loop_ = 0;
   uint64_t accumulations_ = 0;

@@ -53,6 +53,33 @@ TEST(Stealing, AThiefThatHasFoundItemsDoesNotWaitForTheSlowestAnswer) {
   EXPECT_LT(ends[0], 5 * kItemTime);
 }
 
+TEST(Stealing, AThiefReadsItsVictimsExtentsFromTheirBackups) {
+  static constexpr uint64_t kMachines = 8, kEach = 6;
+  const auto extent = [](uint64_t item) {
+    return Range{item * kExtentBytes, (item + 1) * kExtentBytes};
+  };
+  const Body fill = [=](Client& client) -> Task<> {
+    co_await create(client, kMachines * kEach * kExtentBytes);
+    for (uint64_t item = 0; item < kEach; ++item)
+      co_await client.put(kArray, extent(client.rank_info().rank * kEach + item));
+  };
+  const Body loop = [=](Client& client) -> Task<> {
+    co_await client.open_loop(kMachines * kEach, nullptr);
+    for (;;) {
+      const std::optional<uint64_t> item = co_await client.take_item();
+      if (!item) co_return;
+      co_await client.read(kArray, extent(*item));
+      co_await sleep(client.loop(), client.rank_info().rank == 3 ? 20 * kItemTime : kItemTime);
+    }
+  };
+  Scenario scenario;
+  scenario.machines.assign(kMachines, 1);
+  Script script(scenario, {fill, loop, do_nothing});
+  std::map<std::string, uint64_t> counts = script.finish();
+  EXPECT_GE(counts["items_from_other_machines"], kEach - 1);
+  EXPECT_GE(counts["owners_avoided"], 2 * kExtentBlocks);
+}
+
 /// Worker 1 reads a piece of each block of the extents that worker 0 owns.
 struct StolenPieces {
   static constexpr uint64_t kExtents = 14;

@@ -33,6 +33,7 @@ Action define_import(CLI::App& app);
 Action define_export(CLI::App& app);
 Action define_tree(CLI::App& app);
 Action define_knn(CLI::App& app);
+Action define_density(CLI::App& app);
 Action define_match(CLI::App& app);
 Action define_pairs(CLI::App& app);
 Action define_fof(CLI::App& app);

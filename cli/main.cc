@@ -47,6 +47,7 @@ constexpr Command kCommands[] = {
     {"export", "Copies an array of a store into a file", define_export},
     {"tree", "Builds a tree once, and saves it in a store for later commands", define_tree},
     {"knn", "Finds the exact k nearest neighbours of every point", define_knn},
+    {"density", "Estimates each point's density from its nearest neighbours", define_density},
     {"match", "Lists all pairs of points within a radius", define_match},
     {"pairs", "Counts pairs of points by their distance", define_pairs},
     {"fof", "Finds friends-of-friends groups", define_fof},

@@ -12,7 +12,7 @@ ea_install_headers(
   files/saved_tree.h fof/fof.h gravity/direct.h gravity/ewald.h gravity/simulation.h
   gravity/solver.h gravity/tree_forces.h knn/knn.h knn/search.h pairs/counts.h pairs/matches.h
   sort/plan_layout.h stored/description.h tasks/input_trees.h tasks/inputs.h tasks/searches.h
-  tasks/tasks.h tasks/haloes.h
+  tasks/tasks.h tasks/density.h tasks/haloes.h
   fft/array_fft.h mesh/scheme.h mesh/spectrum_bins.h tasks/initial_conditions.h tasks/meshes.h
 
   dataflow.h files/column_choice.h files/point_decoder.h files/row_shuffle.h

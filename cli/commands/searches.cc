@@ -1,11 +1,13 @@
-// fof, haloes, pairs and match: groups, pair counts and all pairs within a radius. Also tree, which
-// builds and saves the tree that they search.
+// fof, haloes, density, pairs and match: groups, densities, pair counts and all pairs within a
+// radius. Also tree, which builds and saves the tree that they search.
 #include "trees/tasks/searches.h"
 
 #include <fmt/format.h>
 
 #include "numbers.h"
 #include "task_program.h"
+#include "trees/knn/search.h"
+#include "trees/tasks/density.h"
 #include "trees/tasks/haloes.h"
 
 namespace epocharray::cli {
@@ -48,6 +50,12 @@ two points once, with the lower row first.
 
 Examples: epocharray match stars.csv --sky ra,dec --reference gaia.fits --radius 1arcsec -o m.h5
           epocharray match a.fits --reference b.fits --radius 1arcsec --nearest --keep id -o m.fits)";
+
+constexpr const char* kDensityHelp =
+    R"(The output has `density` and `smoothing_length` for each row of the input. That length is the
+distance to the k-th neighbour, and the kernel ends there.
+
+Example: epocharray density snap_099.0.hdf5:PartType1 -k 32 -o densities.h5)";
 
 constexpr const char* kTreeHelp =
     R"(Every command then takes the name in place of a file, and the searches skip their sort. The
@@ -119,6 +127,12 @@ Report match(Job& job, const MatchTask& task) {
           fmt::format("wrote {} pairs to {}", outcome.pairs, task.output.name)};
 }
 
+Report density(Job& job, const DensityTask& task) {
+  const TreeOutcome outcome = run_density(job, task);
+  return {{{"points", outcome.points}, {"skipped_rows", outcome.skipped_rows}},
+          fmt::format("wrote the densities of {} points to {}", outcome.points, task.output.name)};
+}
+
 Report tree(Job& job, const TreeTask& task) {
   const TreeOutcome outcome = run_tree(job, task);
   return {{{"points", outcome.points}, {"skipped_rows", outcome.skipped_rows}},
@@ -134,6 +148,8 @@ Action define_tree(CLI::App& app) {
       app.add_option("--name", task->name, "What to call it in the store")->required();
   add_dynamics_options(app, task->points.columns);
   app.add_option("--weight", task->points.columns.weight, "The column that `pairs` will weigh by");
+  add_names_option(app, "--carry", task->carried,
+                   "Columns to store in the tree's order, for reading those of neighbours");
   app.footer(kTreeHelp);
   Action action = task_program(app, task, tree);
   require_dir_for(app, name);
@@ -164,6 +180,21 @@ Action define_haloes(CLI::App& app) {
                  "In the points' units, for an input without a cosmology");
   app.footer(kHaloesHelp);
   return task_program(app, task, haloes);
+}
+
+Action define_density(CLI::App& app) {
+  auto task = std::make_shared<DensityTask>();
+  add_point_options(app, task->points, task->input);
+  app.add_option("-k", task->k, "How many neighbours")
+      ->check(CLI::Range(1, kMaxNeighbours))
+      ->capture_default_str();
+  app.add_option("--kernel", task->kernel, "wendland (C2) or spline (cubic)")
+      ->capture_default_str();
+  app.add_flag("--self", task->with_self, "Count each point's own mass too, as SPH does");
+  app.add_option("-o,--output", task->output.name, kOutputHelp)->required();
+  add_dynamics_options(app, task->points.columns);
+  app.footer(kDensityHelp);
+  return task_program(app, task, density);
 }
 
 Action define_pairs(CLI::App& app) {

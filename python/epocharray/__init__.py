@@ -21,7 +21,8 @@ from .files import export, import_file
 from .job import Job, join
 from .meshes import Spectrum, deposit, fft, generate_lpt, mesh, power
 from .phase import Phase, Results
-from .science import Groups, Haloes, Run, Totals, fof, haloes, knn, match, nbody, pairs, tree
+from .science import (Groups, Haloes, Run, Totals, density, fof, haloes, knn, match, nbody, pairs,
+                      tree)
 from .store import SavedArray, Store
 from .store import open as open  # Not in __all__, or `import *` would hide the built-in.
 from .trees import Neighbours, Tree
@@ -30,7 +31,7 @@ __version__ = _native.version
 __all__ = [
     "join", "Job", "Accumulator", "Array", "Attributes", "Phase", "Results", "Store", "SavedArray",
     "import_file", "export", "tree", "knn", "match", "pairs", "fof", "nbody", "Groups", "Run", "Totals",
-    "haloes", "Haloes", "Tree", "Neighbours",
+    "density", "haloes", "Haloes", "Tree", "Neighbours",
     "deposit", "mesh", "power", "fft", "generate_lpt", "Spectrum",
     "Error", "Overlap", "EpochAborted", "Fenced", "CacheExhausted", "OutOfDisk", "DataUnavailable",
     "UsageError", "JobFailed", "Overtaken",

@@ -27,9 +27,9 @@ VALUES = {"velocity": "input", "mass": "input", "weight": "input", "reference_we
 UNNAMED_WEIGHTS = "the given array"
 # What messages call the rows that were given in memory.
 WORDS = {"input": "the points", "reference": "the reference"}
-SEARCHES = ("knn", "match", "pairs", "fof", "haloes")
+SEARCHES = ("knn", "match", "pairs", "fof", "haloes", "density")
 COLUMN_LISTS = ("position", "sky", "velocity", "keep", "reference_position", "reference_sky",
-                "overdensity", "reference_keep")
+                "overdensity", "reference_keep", "carry")
 
 
 def takes_job_first(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -209,7 +209,7 @@ class Call(contextlib.ExitStack):
         prefix = "" if role == "input" else "reference_"
         given = [name for name in (prefix + "position", prefix + "sky") if name in self.options]
         named = [column for name in given for column in _plain(name, self.options[name])]
-        lists = ["reference_keep"] if role == "reference" else ["keep"]
+        lists = ["reference_keep"] if role == "reference" else ["keep", "carry"]
         lists += [] if "reference" in self.options else ["reference_keep"]
         kept = [column for name in lists for column in _plain(name, self.options.get(name, ()))]
         rows = _tables.Rows(self.options[role], keeps_text=self.command == "nbody", named=named,

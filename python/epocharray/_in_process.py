@@ -22,7 +22,8 @@ OPTIONS = {"knn": {*_OF_POINTS, *_OF_REFERENCE, "k", "kth_only", "keep", "refere
            "pairs": {*_OF_POINTS, *_OF_REFERENCE, "edges", "log_bins", "weight",
                      "reference_weight"},
            "fof": {*_OF_POINTS, "link", "min_members", "velocity", "mass"},
-           "tree": {*_OF_POINTS, "implied_unit"}}
+           "tree": {*_OF_POINTS, "implied_unit", "carry"},
+           "density": {*_OF_POINTS, "k", "kernel", "self", "velocity", "mass"}}
 
 
 def has_room(points: int, more_bytes: int = 0) -> bool:

@@ -10,7 +10,7 @@ _FLAGS = ("skip-bad", "open", "static", "forces", "kth-only", "resume", "resume-
           "nearest", "unmatched")
 _COLUMNS = ("position", "sky", "velocity", "mass", "weight", "keep", "columns", "units",
             "reference", "reference-position", "reference-sky", "reference-units",
-            "reference-weight", "reference-keep")
+            "reference-weight", "reference-keep", "carry")
 _SETTINGS = ("box", "length-unit", "radius", "link", "edges", "log-bins", "min-members", "name",
              "output", "G", "softening", "kernel", "accuracy", "steps", "until", "to-redshift",
              "dt", "step-accuracy", "cosmology", "snapshot-every", "snapshot-at", "overdensity",

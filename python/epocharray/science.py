@@ -57,6 +57,19 @@ def knn(points: Any, k: int = 8, *, reference: Any = None, kth_only: bool = Fals
 
 
 @takes_job_first
+def density(points: Any, k: int = 32, *, kernel: str = "wendland", mass: Any = None,
+            self: bool = False, **options: Any) -> Any:
+    """Each point's `density` and `smoothing_length`, which is the distance to its k-th neighbour.
+
+    The `kernel`, "wendland" or "spline", ends at that length. `mass` is as for `nbody`. A point's
+    own mass counts only with `self=True`, as it does in SPH.
+    """
+    with Call("density", points, dict(options, k=k, kernel=kernel, mass=mass, self=self)) as call:
+        call.run("density")
+        return call.result()
+
+
+@takes_job_first
 def match(points: Any, reference: Any = None, *, radius: Any, nearest: bool = False,
           unmatched: bool = False, keep: Any = None, reference_keep: Any = None,
           **options: Any) -> Any:
@@ -162,6 +175,7 @@ def tree(points: Any, name: str, **options: Any) -> Any:
     Every call then takes `name` for the points or the reference, or the Array that this returns if
     it has a job. `velocity` and `mass` are as for `fof`, and `weight` as for `pairs`. The options become
     the defaults of those calls. If `box` has another unit than the points, their lengths need one.
+    `carry` names columns to store in the tree's order too, for `Tree.neighbours` and `density`.
     """
     with Call("tree", points, dict(options, name=name)) as call:
         call.run(None)

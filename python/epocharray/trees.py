@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _command, _in_process, _tables, _units, _wording, science, store
-from ._call import Call
+from ._call import Call, _is_file
 from ._described import header_in
 from .array import Array
 from .errors import UsageError
@@ -36,6 +36,8 @@ class Neighbours(NamedTuple):
     missing value is masked."""
     own_columns: dict[str, NDArray[Any]]
     """The same columns of the points themselves."""
+    indices: Optional[NDArray[np.int64]] = None
+    """For a tree in a job: the points' places in the tree's order. See `Tree.sort_to_rows`."""
 
     @property
     def owners(self) -> NDArray[np.int64]:
@@ -58,7 +60,8 @@ class Tree:
 
     `Tree(job, points, name="stars")` is saved in the job's store, and so may be larger than memory.
     Making it, `knn` and `match` are then collective, and called between phases.
-    `Tree(job, "stars")` opens a saved tree.
+    `Tree(job, "stars")` opens a saved tree. Give it `carry="mass,velocity"` as it is built,
+    and `neighbours` reads those columns in the tree's order, which is far quicker.
 
     The points and options are those of help(epocharray.science). The tree has its own copy of the
     table, and its box is the default of its searches. `position`, `sky` and `units` describe only
@@ -74,6 +77,7 @@ class Tree:
         if self._job is None and isinstance(points, Array):
             self._job = join()
         self._source: Any = None  # What stands for the tree in a science call.
+        self._carried: Optional[Array] = None  # Columns in the tree's order.
         self._defaults: dict[str, Any] = {"job": self._job, "quiet": True}
         if self._job is None:
             self._build_in_memory(points, dict(options, quiet=quiet))
@@ -104,6 +108,8 @@ class Tree:
         self._source = job.open(name)
         self._table = job.open(_science.rows_of_tree(job._job, name))
         self._nulls = header_in(self._table._meta).get("nulls", {})
+        if self._open.carried():
+            self._carried = job.open(self._open.carried())
 
     def __len__(self) -> int:
         """The rows of the input, also those that `skip_bad` has left out."""
@@ -150,6 +156,17 @@ class Tree:
                    for batch in self._batches(query, range(starts[item], size)[:step], names))
         return batches if phase is None else phase._for_one_loop(batches)
 
+    def sort_to_rows(self, values: Array, output: Any) -> Optional[Array]:
+        """Collective, between phases. Puts results that were stored as `values[batch.indices]` into
+        the order of the input, by one sort. `output` is a file, or an array, which is returned.
+        A row that `skip_bad` has left out gets NaN, or an integer with all bits set."""
+        if self._job is None or not isinstance(values, Array):
+            raise TypeError("`sort_to_rows` needs a tree in a job, and an Array of that job")
+        output = os.fspath(output)
+        with self._job._leading("call"):
+            self._open.sort_to_rows(values.name, output, not _is_file(output))
+            return None if _is_file(output) else self._job.open(output)
+
     def _query(self, radius: Any, k: Optional[int]) -> Any:
         from . import _science
         if (radius is None) == (k is None):
@@ -171,11 +188,21 @@ class Tree:
 
     def _batches(self, query: Any, points: range, names: list[str]) -> Iterator[Neighbours]:
         threads = _in_process.thread_count(self._defaults.get("threads"))
-        count, arrays = query.list(points.start, points.stop, NEIGHBOURS_PER_BATCH, threads)
+        carried = [name for name in names
+                   if self._carried is not None and name in (self._carried.dtype.names or ())]
+        count, arrays = query.list(points.start, points.stop, NEIGHBOURS_PER_BATCH, threads,
+                                   bool(carried))
         if arrays:
-            rows, offsets, neighbours, distances = arrays
-            yield Neighbours(rows, offsets, neighbours, distances,
-                             *self._columns_of((neighbours, rows), names))
+            rows, offsets, neighbours, distances = arrays[:4]
+            columns, own = self._columns_of((neighbours, rows),
+                                            [name for name in names if name not in carried])
+            if carried and self._carried is not None:
+                own_places, places, records = arrays[5:]
+                table = _tables.columns_of(records.view(self._carried.dtype))
+                for name in carried:
+                    columns[name] = _tables.marked_rows(table, name, self._nulls, places)
+                    own[name] = _tables.marked_rows(table, name, self._nulls, own_places)
+            yield Neighbours(rows, offsets, neighbours, distances, columns, own, *arrays[4:5])
             return
         # The parts aim below the limit, since the neighbours are not spread evenly.
         step = max(1, len(points) * NEIGHBOURS_PER_BATCH * 3 // (4 * count))

@@ -125,6 +125,7 @@ void bind_in_process(py::module_& module) {
       .def("match_in_process", in_process(match_task, run_match))
       .def("pairs_in_process", in_process(pairs_task, run_pairs))
       .def("fof_in_process", in_process(fof_task, run_fof))
+      .def("density_in_process", in_process(density_task, run_density))
       .def("tree_in_process", in_process(tree_task, run_tree))
       .def("usable_cores", usable_cores)
       .def("usable_memory_bytes", usable_memory_bytes);

@@ -39,6 +39,13 @@ py::dict fof(Session& session, const py::dict& keywords) {
   return py::dict("groups"_a = session.call([&](Job& job) { return run_fof(job, task); }).groups);
 }
 
+py::dict density(Session& session, const py::dict& keywords) {
+  Options options(keywords);
+  const DensityTask task = density_task(options);
+  return py::dict("points"_a =
+                      session.call([&](Job& job) { return run_density(job, task); }).points);
+}
+
 py::dict haloes(Session& session, const py::dict& keywords) {
   Options options(keywords);
   HaloesTask task{.points = options.points(), .output = options.output(), .input = options.input()};
@@ -124,6 +131,7 @@ KnnTask knn_task(Options& options) {
 TreeTask tree_task(Options& options) {
   TreeTask task{.points = options.points(), .input = options.input()};
   options.take("name", task.name);
+  options.take("carry", task.carried);
   options.take_dynamics(task.points.columns);
   options.take("weight", task.points.columns.weight);
   options.finish();
@@ -164,6 +172,17 @@ py::dict figures_of(const PairTotals& totals) {
   return py::dict("counts"_a = weights.empty() ? py::cast(counts) : py::cast(weights));
 }
 
+DensityTask density_task(Options& options) {
+  DensityTask task{
+      .points = options.points(), .output = options.output(), .input = options.input()};
+  options.take_dynamics(task.points.columns);
+  options.take("k", task.k);
+  options.take("kernel", task.kernel);
+  options.take("self", task.with_self);
+  options.finish();
+  return task;
+}
+
 FofTask fof_task(Options& options) {
   FofTask task{.points = options.points(), .output = options.output(), .input = options.input()};
   options.take_dynamics(task.points.columns);
@@ -185,6 +204,7 @@ PYBIND11_MODULE(_science, module) {
       .def("match", match)
       .def("pairs", pairs)
       .def("fof", fof)
+      .def("density", density)
       .def("haloes", haloes)
       .def("nbody", nbody);
 }

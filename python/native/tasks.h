@@ -2,7 +2,7 @@
 #pragma once
 
 #include "options.h"
-#include "trees/tasks/searches.h"
+#include "trees/tasks/density.h"
 #include "trees/tasks/tasks.h"
 
 namespace epocharray::python {
@@ -13,6 +13,7 @@ trees::TreeTask tree_task(Options& options);
 trees::MatchTask match_task(Options& options);
 trees::PairsTask pairs_task(Options& options);
 trees::FofTask fof_task(Options& options);
+trees::DensityTask density_task(Options& options);
 
 py::dict figures_of(const trees::PairTotals& totals);
 

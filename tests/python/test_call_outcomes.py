@@ -88,6 +88,10 @@ job.leave()
 """
     # The error names the first keyword that is left over, so these are the ones that were taken.
     assert set(output_of(program, folder).splitlines()) == {
+        "knn keep",
+        "knn reference_keep",
+        "match keep",
+        "match reference_keep",
         "pairs weight",
         "pairs reference_weight",
         "fof velocity",

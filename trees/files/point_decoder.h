@@ -75,6 +75,8 @@ class PointDecoder {
   /// A point's mass times this is its mass in the table. It is a power of two, and 1 unless the
   /// table's masses are too large or too small for float32.
   double mass_scale() const { return mass_scale_; }
+  /// The mass of every point, if no column is read for that.
+  double common_mass() const { return common_mass_; }
   const std::shared_ptr<const TableReader>& shared_table() const { return table_; }
   const TableReader& table() const { return *table_; }
   /// The header's box, in the unit of the decoded positions. Sky coordinates have none. Throws like

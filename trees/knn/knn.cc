@@ -55,13 +55,17 @@ TreeNeighbours::~TreeNeighbours() {
 }
 
 NeighbourSearch& TreeNeighbours::of(const Batch& batch) {
+  StoredTreeReader sources(references_, /*with_summaries=*/false);
+  return of(batch, sources);
+}
+
+NeighbourSearch& TreeNeighbours::of(const Batch& batch, TreeReader& sources) {
   {
     // Reserved at the first use, since a step may have a search that it never uses.
     const std::lock_guard lock(reserving_);
     if (!reservation_) reservation_ = job_.scratch(bytes_to_reserve(job_));
   }
   NeighbourSearch& search = *searches_[Phase::thread_index()];
-  StoredTreeReader sources(references_, /*with_summaries=*/false);
   search.run(batch.nodes, batch.points, sources);
   return search;
 }

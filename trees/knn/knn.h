@@ -18,6 +18,8 @@ class TreeNeighbours {
   /// Searches for the neighbours of the batch's points. The result is valid until this thread's
   /// next call.
   NeighbourSearch& of(const Batch& batch);
+  /// The same through a reader of the references that the caller has made.
+  NeighbourSearch& of(const Batch& batch, TreeReader& sources);
 
  private:
   Job& job_;

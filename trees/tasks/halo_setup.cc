@@ -30,11 +30,7 @@ void check_has_masses_in_space(const PointDecoder& input) {
   const std::string& origin = input.table().origin;
   if (input.is_on_sky() || input.is_in_plane())
     throw UsageError(origin + ": haloes need three coordinates. For groups alone, use `fof`");
-  if (input.doubts().mass) {
-    throw UsageError(origin +
-                     ": it is unclear which column has the masses. Name it with --mass, "
-                     "or give --mass the mass of every point");
-  }
+  require_clear_masses(input);
 }
 
 }  // namespace

@@ -507,6 +507,14 @@ OpenedInputs open_inputs(const PointInput& points, const PointInput& references,
   return open_with(nullptr, points, references, options, dynamics);
 }
 
+void require_clear_masses(const PointDecoder& input) {
+  if (input.doubts().mass) {
+    throw UsageError(input.table().origin +
+                     ": it is unclear which column has the masses. Name it with --mass, "
+                     "or give --mass the mass of every point");
+  }
+}
+
 GravitationalConstant choose_gravitational_constant(const PointDecoder& input,
                                                     std::optional<double> given, bool is_comoving) {
   if (given && !(std::isfinite(*given) && *given >= 0)) {

@@ -95,6 +95,9 @@ OpenedInputs open_inputs(const PointInput& points, const PointInput& references,
                          const InputOptions& options,
                          PointDecoder::Dynamics dynamics = PointDecoder::Dynamics::ignored);
 
+/// Throws UsageError if it is in doubt which column has the masses.
+void require_clear_masses(const PointDecoder& input);
+
 struct GravitationalConstant {
   double value = 1;
   bool is_default = false;  ///< G is 1 because neither the user nor the input gave a value.

@@ -4,6 +4,9 @@
 
 #include <cmath>
 
+#include "trees/files/carried.h"
+#include "trees/files/joined_rows.h"
+#include "trees/files/row_lookup.h"
 #include "trees/fof/fof.h"
 #include "trees/resident/searches.h"
 #include "trees/tasks/group_catalogue.h"
@@ -154,9 +157,16 @@ TreeOutcome run_tree(Job& job, const TreeTask& task) {
   const OpenedInputs inputs = open_inputs(job, task.points, {}, without_lengths(task.input),
                                           PointDecoder::Dynamics::if_clear);
   const PointDecoder& input = inputs.points();
-  begin_task(job, fmt::format("a tree of '{}' called '{}'", task.points.name, task.name),
-             inputs.explanation, task.input.explain);
+  const auto carried = columns_to_keep(input.shared_table(), task.carried, task.points.columns);
+  std::vector<std::string> lines = inputs.explanation;
+  if (carried) {
+    RowLookup::check_fits(job, *carried);
+    lines.push_back(fmt::format("it carries {}", fmt::join(task.carried, ", ")));
+  }
+  begin_task(job, fmt::format("a tree of '{}' called '{}'", task.points.name, task.name), lines,
+             task.input.explain);
   const Tree tree = build_tree(job, load_points(job, stem, input), shape_with_weights(input));
+  if (carried) carry(job, carried_of(tree), tree, *carried);
   save_tree(job, task.name, tree, input.shared_table(), recipe_of(inputs));
   return {tree.layout.points, *inputs.skipped_rows};
 }
@@ -195,6 +205,8 @@ PairTotals run_pairs(const Process& process, const PairsTask& task) {
 
 HeldInput run_tree(const Process& process, const TreeTask& task) {
   const OpenedInputs inputs = open_inputs(task.points, {}, without_lengths(task.input));
+  // In memory every column is at hand, so these are only checked.
+  columns_to_keep(inputs.points().shared_table(), task.carried, task.points.columns);
   const ResidentTrees trees(process.threads, inputs, kSearchTreeShape);
   return {inputs.points().shared_table(), recipe_of(inputs), trees.shared_points()};
 }

@@ -78,6 +78,8 @@ struct TreeTask {
   PointInput points;
   std::string name;  ///< Of the saved tree, which every task then takes as an input.
   InputOptions input;
+  /// Columns that are also stored in the order of the tree's points (files/carried.h).
+  std::vector<std::string> carried = {};
 };
 
 struct TreeOutcome {

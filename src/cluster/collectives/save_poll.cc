@@ -18,6 +18,7 @@ constexpr double kMostIdleShareWhenOverdue = 0.1;
 /// one should not lose many minutes.
 constexpr double kSecondsBetweenFailures = 600;
 constexpr double kFewThreads = 16;
+constexpr double kLastRounds = 2;
 
 double unsaved_seconds(const wire::SavePoll& all) { return all.phase_s() / all.threads(); }
 
@@ -47,12 +48,13 @@ bool is_overdue(const wire::SavePoll& all) {
          seconds_for_items(all) <= kMostIdleShareWhenOverdue * unsaved_seconds(all);
 }
 
-/// Until about half of the first items have ended, a save would save little, and their longest
-/// holds may be yet to come.
-bool is_cheap(const wire::SavePoll& all) {
-  const bool is_early = all.held_s() > 0 && all.pace().wall_s() > 0 &&
-                        2 * static_cast<double>(all.pace().finished_items()) < all.threads();
-  return !is_early && cost_of_save_s(all) <= worth_of_save_s(all);
+/// Whether the holds so far say little about a save's cost. Until about half of the first items
+/// have ended, their longest holds may be yet to come. And many of the last items are stolen, and
+/// hold for longer. A loop that has been aborted saves in spite of that, or it might never end.
+bool is_cost_unknown(const wire::SavePoll& all) {
+  if (all.held_s() == 0 || all.pace().wall_s() == 0 || all.aborts_per_s() > 0) return false;
+  return 2 * static_cast<double>(all.pace().finished_items()) < all.threads() ||
+         static_cast<double>(all.items_waiting()) < kLastRounds * all.threads();
 }
 
 /// Whether the loop's own end comes so soon that a save costs more than a failure until then can be
@@ -107,7 +109,8 @@ bool is_save_due(const wire::SavePoll& all) {
   if (!all.has_work()) return true;
   if (all.is_recovering()) return false;
   if (all.needs_room() || all.is_awaited()) return true;
-  return (is_overdue(all) || is_cheap(all)) && !ends_too_soon(all);
+  if (cost_of_save_s(all) <= worth_of_save_s(all) && !is_cost_unknown(all)) return true;
+  return is_overdue(all) && !ends_too_soon(all);
 }
 
 /// Each worker counts with one item more, so one that has begun none can work its way back.

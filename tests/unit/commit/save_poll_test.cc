@@ -88,6 +88,14 @@ TEST(SavePoll, TheFirstSaveWaitsUntilItemsHaveEnded) {
   EXPECT_TRUE(is_save_due(with_items(poll_after(30, 0.001, 0.001), 4, 100)));
 }
 
+TEST(SavePoll, ACheapSaveComesInAShortLoopTooButNotAmongItsLastItems) {
+  wire::SavePoll all = poll_after(3, 0.1, 0.1);
+  EXPECT_TRUE(is_save_due(with_items(all, 50, 20)));
+  EXPECT_FALSE(is_save_due(with_items(all, 50, 19)));
+  all.set_aborts_per_s(1e-3);
+  EXPECT_TRUE(is_save_due(with_items(all, 50, 19)));
+}
+
 // A worker that is given a save interval reports no costs.
 TEST(SavePoll, ASaveWithoutCostsIsAlwaysDue) {
   for (const uint64_t finished : {0, 100})

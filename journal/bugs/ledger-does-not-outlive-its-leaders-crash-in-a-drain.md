@@ -7,6 +7,6 @@ The leader died before the two others had, so they still counted four voters, of
 
 **Fix.** A leaver stays one of four voters while a spare host has not failed to start a member. The steps are the same, in another order.
 
-**Left.** With only three hosts that stay, the step from four to three must be made. A crash of the leader in those milliseconds costs a new ledger, and no data.
+**Left.** With only three hosts that stay, the step from four to three must be made. A crash of the leader in those milliseconds [costs a new ledger](../../tests/known_bugs/leaders-crash-in-the-last-step-of-a-drain-ends-the-ledger), and no data.
 
 **Test.** `LeaversTakeTheVotersNoLowerThanFourWhileThereAreSpares` in tests/sim/launchers/stalls_test.cc.

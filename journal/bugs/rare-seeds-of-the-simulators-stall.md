@@ -1,10 +1,10 @@
 # A few seeds of the simulators ended in a stall
 
-Class H. None lost data, and none was seen on real hosts. A change moves a seed's faults, so each cause was traced on a build in which its seed still failed, and has a directed test in tests/sim/launchers/stalls_test.cc that failed before.
+Class H. None lost data, and none was seen on real hosts. A change moves a seed's faults, so each cause was traced on a build in which its seed still failed, and most have a directed test in tests/sim/launchers/stalls_test.cc that failed before.
 
 ## The launchers
 
-Of 100,000 seeds, 73 failed at 0.3.0. Most of those [were the simulated operator's fault](../openings-never-guess.md). Before the changes below, 1 of 30,000 new seeds failed.
+Of 100,000 seeds, 73 failed at 0.3.0. Most of those [were the simulated operator's fault](../openings-never-guess.md). While the changes below were made, 8 of 98,000 new seeds failed.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -13,6 +13,9 @@ Of 100,000 seeds, 73 failed at 0.3.0. Most of those [were the simulated operator
 | 400012179 | A host had promised itself to an opening that was abandoned. The others went on with an older ledger, which that promise forbade. | A new rule, below |
 | 300008183 | [A drain from four voters to three](ledger-does-not-outlive-its-leaders-crash-in-a-drain.md) | |
 | 400014259, 400046179 | [A damaged one of two voters](damaged-member-beside-a-wiped-one-ends-the-ledger.md) | |
+| 520017580 | A host made a ledger, and was cut off before anybody joined it. The two others opened the store again, and were then rebooted. Their next opening needed the first host's offer, but that host kept its ledger, since nobody showed it a newer one. | The status has the number of a host's last promise. The only host of a ledger gives it up for a higher number. |
+| 510029298, 510031764 | A learner that had failed to start was removed and added again. Its old process, still retrying, took the new id and acknowledged the log. The launcher then started it without files, on which etcd panics. That repeated for ever, in step. | The controller waits up to 5 s for the old process to end. Only the seeds show it. |
+| 520003467 | A launcher judged its members by answers that were older than its list, took a new voter for one that had ended, and erased its own member. | It drops the answers if the list has changed meanwhile. Only the seed shows it. |
 | 400058868 | The stand-in for workers let a root that was overtaken overwrite the winner's prepare. A real one has lost its view change by then. | The stand-in looks at the ledger first. No check has changed. |
 | 400022165, 400053839 | Two jobs with the same list, on hosts that an earlier job has used with another `--dir`. The launchers rightly refuse "two stores", and end just after the simulated operator has looked. | None. These seeds no longer show it, and no new one has. |
 

@@ -17,10 +17,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathChange, from, change)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobIdentity, command, hosts, folder, path_change, common_start,
                                    common_ending, has_compared_folders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LauncherStatus, host, rack, launcher, job, order, state, store,
-                                   binding, member, offer_id, offer, listed, callers, empty_since,
-                                   proposal, promised, gives_way, abandoned, obstacle, has_failed,
-                                   refused_job_at_ms, busy, is_at_work, lacks_ledger, generation,
-                                   epoch, is_welcome, job_is_over, is_leaving, age_ms,
+                                   binding, number, member, offer_id, offer, listed, callers,
+                                   empty_since, proposal, promised, gives_way, abandoned, obstacle,
+                                   has_failed, refused_job_at_ms, busy, is_at_work, lacks_ledger,
+                                   generation, epoch, is_welcome, job_is_over, is_leaving, age_ms,
                                    workers_age_ms)
 
 namespace {

@@ -20,6 +20,8 @@ constexpr Duration kBusyRoundPeriod = 20ms;
 constexpr Duration kTimeToFollow = 1s;
 /// It counts from the end of the first poll that a voter has missed, so it takes a second miss.
 constexpr Duration kUrgentTimeout = 700ms;
+/// A launcher reads within this that its member was removed, if it can reach the ledger.
+constexpr Duration kTimeToEndMember = 5s;
 constexpr int kSparesWanted = 5;
 /// The search for spares in other racks may have to ask every host.
 constexpr Duration kRackSearchPeriod = 5s;
@@ -299,12 +301,17 @@ Task<> Controller::carry_out(Reconfiguration change) {
   // that answered once more, and make the change only if the plan is still the same.
   std::vector<std::string> asked = hosts_of(status_.members);
   std::erase_if(asked, [this](const std::string& host) { return !hosts_.contains(host); });
-  if (change.step == Step::add && !setup_.self.rack.empty()) asked.push_back(change.member.host);
+  if (change.step == Step::add) asked.push_back(change.member.host);
   co_await refresh(asked);
   if (plan() != change) co_return;
 
   const EtcdMember& member = change.member;
   if (change.step == Step::add) {
+    // The process of a member that was just removed would take the new id. Its launcher would then
+    // start it anew, and etcd panics on a member that lacks what it has acknowledged.
+    if (hosts_.at(member.host).member != MemberState::none &&
+        loop_.now() < members_changed_at_ + kTimeToEndMember)
+      co_return;
     co_await etcd_.add_learner(member.host);
   } else if (change.step == Step::promote) {
     co_await etcd_.promote(member.id);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "epocharray/errors.hpp"
+#include "ledger/agent/comparison.h"
 #include "ledger/record/quorum.h"
 
 namespace epocharray {
@@ -155,6 +156,7 @@ LauncherStatus LedgerAgent::answer(const LedgerEnv::PollOptions& poll) {
   LauncherStatus status = self_;
   if (self_.offer_id != 0) status.callers = callers_.stores(loop_.now());
   status.age_ms = age() / 1ms;
+  status.number = record_.number;
   status.gives_way = next_try_ > loop_.now() + kIdlePoll;
   if (member_) status.member = member_->state();
   if (poll.with_offer && self_.offer_id != 0) status.offer = opener_.offer(poll.whole_disk);
@@ -677,6 +679,7 @@ Task<> LedgerAgent::check_ledger() {
   if (!is_answering) std::ranges::copy(hosts_of(self_.binding.members), std::back_inserter(asked));
   if (created_ledger_at_ && !has_given_way_)
     std::ranges::copy(fellow_openers_, std::back_inserter(asked));
+  const std::vector<EtcdMember> members = self_.binding.members;
   const Answers answers = co_await ask(asked);
   if (workers_.is_job_over()) co_return;
   if (self_.state == State::waiting && is_held_by_another_store(self_.store)) co_return;
@@ -690,12 +693,27 @@ Task<> LedgerAgent::check_ledger() {
         newest.revision > self_.binding.revision)
       co_return bind(newest);
   }
-  if (!is_answering && is_beyond_hope(answers))
+  if (is_left_behind(answers))
+    co_return co_await leave_ledger("the store has been opened again without this host");
+  // A member that has joined since the answers were given would seem to have ended.
+  if (!is_answering && members == self_.binding.members && is_beyond_hope(answers))
     co_return co_await leave_ledger("the ledger has lost too many of its members");
   if (is_out_of_everybodys_reach(answers) && !std::exchange(has_given_way_, true)) {
     next_try_ = loop_.now() + 3 * kGrace;
     co_await leave_ledger("no other host can reach the ledger that this one has made");
   }
+}
+
+/// The later ledger may have ended, and the next opening may need this host's offer.
+bool LedgerAgent::is_left_behind(const Answers& answers) const {
+  const auto has_moved_on = [this](const LauncherStatus& other) {
+    return other.store == self_.store && other.number > self_.binding.number;
+  };
+  const auto has_joined = [this](const LauncherStatus& other) {
+    return other.host != self_.host && other.binding.ledger == self_.binding.ledger;
+  };
+  return !workers_.are_running() && other_voters(self_.binding.members, self_.host).empty() &&
+         std::ranges::any_of(answers, has_moved_on) && std::ranges::none_of(answers, has_joined);
 }
 
 bool LedgerAgent::is_out_of_everybodys_reach(const Answers& answers) const {

@@ -129,6 +129,7 @@ class LedgerAgent {
   // With one.
   Task<> check_ledger();
   bool is_beyond_hope(const Answers& answers);
+  bool is_left_behind(const Answers& answers) const;
   bool is_out_of_everybodys_reach(const Answers& answers) const;
   Task<> leave_ledger(std::string why);
 

@@ -122,6 +122,7 @@ struct LauncherStatus {
   /// That of its ledger, or else of its disks. 0 if they are empty.
   uint64_t store = 0;
   LedgerBinding binding;
+  uint64_t number = 0;  ///< As in its HostRecord.
   MemberState member = MemberState::none;
   /// Names its present offer. 0 if it makes none.
   uint64_t offer_id = 0;

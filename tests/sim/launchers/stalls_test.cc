@@ -64,6 +64,25 @@ TEST(Stalls, APromiseToAnAbandonedOpeningKeepsNoHostOut) {
   }
 }
 
+// After a reboot, the two hosts of the last commit open nothing until the third makes an offer.
+TEST(Stalls, AHostGivesUpALedgerThatTheOthersHaveGoneBeyond) {
+  World world{1};
+  Hosts hosts(world, 3, /*verbose=*/false);
+  const Names all = hosts.names();
+  make_store(hosts, all);
+  launch(hosts, all, {.listed = all});
+  const HostRecord& first = hosts.at("a").folders[0].record;
+  ASSERT_TRUE(world.run_until([&] { return first.binding.number == 2; }, 10s));
+  for (const std::string& host : all) hosts.cut("a", host);
+  const uint64_t epoch = hosts.store(0).epoch;
+  ASSERT_TRUE(world.run_until([&] { return hosts.store(0).epoch > epoch + 3; }, 60s));
+  for (const char* host : {"b", "c"}) hosts.crash(host);
+  hosts.heal();
+  launch(hosts, all, {.listed = all});
+  EXPECT_TRUE(all_get_to_work(hosts, all));
+  EXPECT_EQ(hosts.breach(), "");
+}
+
 TEST(Stalls, ADamagedOneOfTwoVotersKeepsItsVoteUntilThereIsAThird) {
   World world{1};
   Hosts hosts(world, 3, /*verbose=*/false);

@@ -127,7 +127,8 @@ class Supervisor {
     Time failed_at;
     /// The process that has joined the job, if one has.
     pid_t program = 0;
-    Descriptor detached_program;  ///< Its pidfd, if it is not the launcher's child.
+    /// Its pidfd, if it is not the launcher's child.
+    Descriptor detached_program{-1};
     std::optional<int> exit_code;
     bool saved_phase = false;
     bool keeps_syncing = false;

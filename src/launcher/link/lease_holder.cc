@@ -34,7 +34,7 @@ std::string LeaseHolder::text() const {
 }
 
 Descriptor LeaseHolder::open() const {
-  if (pid <= 0 || pid_namespace == 0 || pid_namespace != own_pid_namespace()) return {};
+  if (pid <= 0 || pid_namespace == 0 || pid_namespace != own_pid_namespace()) return Descriptor();
   return Descriptor(int(syscall(SYS_pidfd_open, pid, 0)));
 }
 

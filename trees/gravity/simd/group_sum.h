@@ -104,7 +104,7 @@ class GroupSum {
         softening_(softening),
         per_strength_(reciprocal(target.strength)) {
     if (is_scattered_) {
-      std::fill(std::ranges::copy(indices, indices_).out, std::end(indices_), UINT64_MAX);
+      std::fill(std::ranges::copy(indices, indices_).out, std::end(indices_), indices.back());
       all_indices_ = {std::ranges::min(indices), std::ranges::max(indices) + 1};
     }
     const Interaction own = Interaction::of(cell_, leaf, kAllLanes);
@@ -207,11 +207,13 @@ class GroupSum {
   }
 
   /// Whether a source group may hold any of the targets. If so, sets the `places` that the targets
-  /// have in its leaf, or -1.
+  /// have in its leaf, or -1. Unused lanes count as the last target, whose position they have: a
+  /// pair with it would send the whole group to float64.
   EA_INLINE bool may_hold_targets(const Cell& source, std::int32_t (&places)[kLanes]) const {
     if (!is_scattered_) {
       if (&source != &cell_) return false;
-      std::iota(places, places + kLanes, source.group->first_place);
+      for (int lane = 0; lane < kLanes; ++lane)
+        places[lane] = source.group->first_place + std::min(lane, source.leaf_points - 1);
       return true;
     }
     if (source.kind != softening_.kind || source.leaf_points == 0) return false;
@@ -394,7 +396,7 @@ class GroupSum {
   const Cell& cell_;
   const Cell& leaf_;
   const bool is_scattered_;
-  std::uint64_t indices_[kLanes];  // Unused lanes match no point.
+  std::uint64_t indices_[kLanes];
   Range all_indices_;
   const Softening& softening_;
   Viewpoints view_;

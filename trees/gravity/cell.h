@@ -13,6 +13,7 @@
 namespace epocharray::trees::gravity {
 
 inline constexpr int kLanes = kGroupPoints;
+inline constexpr std::size_t kLineBytes = 64;
 
 /// A *region* has at most this many points, and so mostly no more than 16 leaves.
 inline constexpr std::uint64_t kRegionPoints = 2800;
@@ -54,7 +55,8 @@ struct alignas(64) Group {
   std::uint8_t places[kLanes];
 };
 
-struct Cell {
+/// An opening test reads only the first cache line.
+struct alignas(kLineBytes) Cell {
   double centre[3];
   float radius;
   float mass;
@@ -71,13 +73,13 @@ struct Cell {
   bool is_mixed;      ///< Its leaf also holds other kinds.
   mutable std::uint64_t last_use;  ///< By the clock of its CellCache.
   mutable const Cell* children;    ///< Two in a row. Null until opened, and for a group.
-  const Group* group;              ///< Null unless the cell is a group.
-  const Node* node;                ///< Its own, or that of the leaf that it is part of.
   /// The moments without their traces, times the factors that fields.h would otherwise apply in
   /// every interaction: the second moments times 3, and the third times -15 / 2.
   float weighted[kMoments];
   float trace;            ///< Of the second moments. Only softening needs the traces.
   float third_traces[3];  ///< Times 3 / 2.
+  const Group* group;     ///< Null unless the cell is a group.
+  const Node* node;       ///< Its own, or that of the leaf that it is part of.
 
   bool is_leaf() const { return stored && leaf_points > 0; }
   /// Float64 rounds the centre by as much as float32 rounds a distance of this length.
@@ -90,15 +92,17 @@ struct Cell {
 template <std::size_t kBytes>
 [[gnu::always_inline]] inline void prefetch(const void* from) {
 #pragma GCC unroll 8
-  for (std::size_t at = 0; at < kBytes; at += 64) {
+  for (std::size_t at = 0; at < kBytes; at += kLineBytes) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr): a pointer may not leave its object.
     __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(from) + at));
   }
 }
 
-/// The same for a cell's children, if it has any.
+/// The same for what a test needs of a cell's children, if it has any.
 [[gnu::always_inline]] inline void prefetch_children(const Cell& cell) {
-  prefetch<2 * sizeof(Cell)>(cell.children ? cell.children : &cell);
+  const Cell* children = cell.children ? cell.children : &cell;
+  prefetch<1>(children);
+  prefetch<1>(children + 1);
 }
 
 /// How many groups a leaf is cut into. It is at least two, since a cell has two children or none.

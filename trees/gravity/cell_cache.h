@@ -26,7 +26,7 @@ struct CellCounts {
 class CellCache {
  public:
   /// If more are pinned at once, some may have to go on the heap.
-  static constexpr CellCounts kRoom{10000, 640};
+  static constexpr CellCounts kRoom{8500, 580};
 
   static std::size_t memory_bytes();
 

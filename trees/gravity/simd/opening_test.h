@@ -157,12 +157,28 @@ class OpeningTest {
     for (; first < end; first += kWidth) {
       const Candidates sources(seen + first);
       const Verdict verdict = judge(sources);
+      prefetch_next(seen + first, sharing(verdict.opening, verdict.opening));
       const Integers places = lane_numbers() + static_cast<int>(first);
       far_.add(places, verdict.far);
       close_.add(places, verdict.close);
       stored_.add(places, sources.stored() ? verdict.opening : 0);
       parts_.add(places, sources.stored() ? 0 : verdict.opening);
     }
+  }
+
+  /// Prefetches the children of the sources that are `opened`, and the moments of the others. Here
+  /// the misses overlap with the next tests. It has no branch, since none could be predicted.
+  EA_INLINE static void prefetch_next(const Interaction* sources, Mask opened) {
+    unroll<0, kWidth>([&](auto lane) EA_INLINE {
+      const Cell& cell = *sources[lane].source;
+      const std::uintptr_t is_opened = -std::uintptr_t{opened >> lane & 1};
+      const auto moments = std::bit_cast<std::uintptr_t>(&cell.weighted);
+      const auto children = std::bit_cast<std::uintptr_t>(cell.children);
+      const std::uintptr_t first = moments ^ ((moments ^ children) & is_opened);
+      const std::uintptr_t step = kLineBytes + ((sizeof(Cell) - kLineBytes) & is_opened);
+      prefetch<1>(std::bit_cast<const void*>(first));
+      prefetch<1>(std::bit_cast<const void*>(first + step));
+    });
   }
 
   EA_INLINE static void add_children(const Cell* children, const Cell& origin, Mask lanes,

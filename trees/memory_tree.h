@@ -29,6 +29,7 @@ class MemoryTree : public TreeReader {
   std::span<const Point> read_points(const Node& leaf) override;
   bool has_contents(const Node&) override { return true; }
   bool request_contents(const Node& node) override { return has_contents(node); }
+  bool keep_subtree(const Node& node) override { return has_contents(node); }
 
  private:
   /// Makes the node of that index, which exists, the root of a tree of these points.

@@ -71,6 +71,9 @@ class TreeReader {
   virtual bool has_contents(const Node& node) = 0;
   /// Like `has_contents`, but also starts to fetch the contents if they are not cached.
   virtual bool request_contents(const Node& node) = 0;
+  /// Whether all nodes and sources below a small node can probably be read without waiting. If so,
+  /// they count as used. It fetches nothing, and may always say no.
+  virtual bool keep_subtree(const Node& /*node*/) { return false; }
 };
 
 }  // namespace epocharray::trees

@@ -64,6 +64,7 @@ class StoredTreeReader : public TreeReader {
   std::span<const Point> read_points(const Node& leaf) override;
   bool has_contents(const Node& node) override;
   bool request_contents(const Node& node) override;
+  bool keep_subtree(const Node& node) override;
   void release() { leaf_.release(); }
   /// Holds back the requests for sources that `explore` makes, and then sends them together and in
   /// order, so that the disk can merge them.
@@ -78,6 +79,8 @@ class StoredTreeReader : public TreeReader {
   std::size_t summary_bytes_;
   bool reads_states_ = false;  // After the first `read_points`, requests fetch states too.
   std::optional<std::vector<Range>> held_requests_;
+  /// The numbers, plus one, of the blocks that `keep_subtree` has used since `request_together`.
+  std::array<std::uint64_t, 256> kept_blocks_{};
   Checkout<const SourcePoint> leaf_;
   std::vector<SourcePoint> straddling_leaf_;
   std::vector<Point> whole_points_;

@@ -90,6 +90,8 @@ class CellCache {
   bool is_resident(const Cell& cell) { return cell.children || reader_.has_contents(*cell.node); }
   /// Starts to fetch what opening a stored cell will need.
   void fetch(const Cell& cell) { reader_.request_contents(*cell.node); }
+  /// Whether nothing below a stored cell is likely to need a fetch.
+  bool is_all_resident(const Cell& cell) { return reader_.keep_subtree(*cell.node); }
   /// Like `fetch`, for a leaf. Does nothing if the leaf is open, or was requested or used recently.
   void request(const Cell& leaf) {
     if (leaf.children || leaf.last_use + kCallsBetweenRequests * kTicksPerCall > now_) return;

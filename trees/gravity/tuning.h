@@ -244,5 +244,7 @@ inline constexpr float kPrefetchLarge = 5.0f;
 inline constexpr float kPrefetchLargeReach = 1.1f;
 inline constexpr float kPrefetchFarReach = 2.7f;
 inline constexpr int kPrefetchFarPeriod = 16;
+/// It does not look into a source of at most so many points if all of those are cached.
+inline constexpr std::uint64_t kPrefetchWholePoints = 4096;
 
 }  // namespace epocharray::trees::gravity::tuning

@@ -37,6 +37,7 @@ class ResidentTree::Reader final : public TreeReader {
   }
   bool has_contents(const Node&) override { return true; }
   bool request_contents(const Node&) override { return true; }
+  bool keep_subtree(const Node&) override { return true; }
 
  private:
   /// A check may read the clock.

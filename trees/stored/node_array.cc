@@ -187,6 +187,13 @@ Range NodeArray::likely_records(const Buckets& buckets, std::uint64_t bucket) co
   return {start, start + buckets.points_of(bucket).size() / safe_leaf_points_ * 4 / 5};
 }
 
+std::optional<Range> NodeArray::likely_records_below(const Buckets& buckets,
+                                                     const Node& node) const {
+  if (node.children < upper(buckets, buckets.count())) return std::nullopt;
+  const std::uint64_t count = 2 + node.points.size() / safe_leaf_points_ * 4 / 5;
+  return Range{node.children, std::min(node.children + count, array_.size())};
+}
+
 void NodeArray::expect_subtree(const Buckets& buckets, std::uint64_t bucket) const {
   const Range places[] = {{upper(buckets, bucket), upper(buckets, bucket + 1)},
                           likely_records(buckets, bucket)};

@@ -41,6 +41,8 @@ class NodeArray {
   bool fits(const Buckets& buckets, std::uint64_t bucket, const LocalTree& subtree) const;
   /// About the part of a bucket's region that its subtree will fill.
   Range likely_records(const Buckets& buckets, std::uint64_t bucket) const;
+  /// About where the nodes below a small one lie. Nothing if they begin in the upper levels.
+  std::optional<Range> likely_records_below(const Buckets& buckets, const Node& node) const;
   /// Starts the claims that `put_subtree` will need, so that it need not wait for their round
   /// trips.
   void expect_subtree(const Buckets& buckets, std::uint64_t bucket) const;

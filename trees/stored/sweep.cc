@@ -18,6 +18,12 @@ bool is_cached(const RawArray& array, Range range) {
          (is_in_one_block(array, range) || array.cached(range.end - 1));
 }
 
+/// Uses the cached blocks of a short range, so that they stay until a traversal reads them.
+void touch(const RawArray& array, Range range) {
+  array.read({range.begin, range.begin + 1});
+  if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
+}
+
 /// How far a thread reads ahead, and how many bytes of memory it must have for each such point.
 constexpr std::uint64_t kMostPointsAhead = 1 << 16, kMemoryPerPointAhead = 512;
 /// Sources are read further ahead, in long requests. Otherwise traversals would ask for many of
@@ -120,14 +126,30 @@ bool StoredTreeReader::request_contents(const Node& node) {
       is_held ? held_requests_->push_back(blocks) : array.prefetch(blocks);
       return false;
     }
-    // Touch the blocks, so that the cache does not evict them before the traversal reads them.
-    array.read({range.begin, range.begin + 1});
-    if (!is_in_one_block(array, range)) array.read({range.end - 1, range.end});
+    touch(array, range);
     return true;
   });
 }
 
+bool StoredTreeReader::keep_subtree(const Node& node) {
+  const std::optional<Range> nodes = tree_.nodes.likely_records_below(tree_.buckets, node);
+  if (!nodes || !is_cached(tree_.nodes.array(), *nodes)) return false;
+  touch(tree_.nodes.array(), *nodes);
+  const Array<SourcePoint>& sources = tree_.points.sources();
+  const std::uint64_t per_block = sources.records_per_block();
+  for (std::uint64_t block = node.points.begin / per_block; block * per_block < node.points.end;
+       ++block) {
+    std::uint64_t& kept = kept_blocks_[block % kept_blocks_.size()];
+    if (kept == block + 1) continue;
+    if (!sources.cached(block * per_block)) return false;
+    touch(sources, {block * per_block, block * per_block + 1});
+    kept = block + 1;
+  }
+  return true;
+}
+
 void StoredTreeReader::request_together(const std::function<void()>& explore) {
+  kept_blocks_ = {};
   std::vector<Range>& requests = held_requests_.emplace();
   const absl::Cleanup stop_holding = [this] { held_requests_.reset(); };
   explore();

@@ -100,6 +100,7 @@ class Prefetcher {
       cells_.request(source);
       return true;
     }
+    if (range.size() <= tuning::kPrefetchWholePoints && cells_.is_all_resident(source)) return true;
     const Cell* children = cells_.open_if_resident(source);
     if (children == nullptr) return false;
     prefetch<1>(children);

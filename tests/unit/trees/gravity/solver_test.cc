@@ -104,6 +104,16 @@ TEST(Multipole, IsTheSameWithVectorsOfAnyWidth) {
   }
 }
 
+TEST(Solver, AGroupThatIsNotFullNeedsNoFloat64) {
+  auto points = generated(Distribution::uniform, 20);
+  for (Point& point : points) point.position[0] = point.id;
+  for (const InstructionSet instructions : instruction_sets()) {
+    for (const bool scattered : {true, false})
+      EXPECT_EQ(solve(points, {.softening = 1e-6}, instructions, 1, scattered).work.close_points,
+                0);
+  }
+}
+
 TEST(Solver, IsAccurateInEveryInstructionSet) {
   const auto points = generated(Distribution::clustered, 100'000);
   for (const InstructionSet instructions : instruction_sets()) {
@@ -403,6 +413,11 @@ class SlowTree : public MemoryTree {
     return here_.contains(block_of(node));
   }
   bool has_contents(const Node& node) override { return here_.contains(block_of(node)); }
+  bool keep_subtree(const Node& node) override {
+    if (!has_contents(node)) return false;
+    return node.is_leaf() ||
+           (keep_subtree(nodes()[node.children]) && keep_subtree(nodes()[node.children + 1]));
+  }
   void deliver() { here_.merge(requested_); }
 
   int blocks_here() const { return here_.size(); }

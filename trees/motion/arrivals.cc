@@ -24,39 +24,73 @@ constexpr std::uint32_t kSparseLeafPoints = 16;
 constexpr double kMostNearbyShare = 0.3;
 constexpr int kPlaceBits = 32;
 
-/// A copy of the top of a bucket's subtree.
+/// The planes that cut a bucket's subtree into *cells* of about half a batch.
 class Outline {
  public:
-  Outline(const Tree& tree, Range points) : space_(tree.space), nodes_{tree.nodes.get(0)} {
-    while (nodes_[0].points != points) {
-      EA_CHECK(!nodes_[0].is_leaf());
-      const Node first = tree.nodes.get(nodes_[0].children);
-      nodes_[0] = points.begin < first.points.end ? first : tree.nodes.get(nodes_[0].children + 1);
+  Outline(const Tree& tree, Range points) : tree_(tree) {
+    Node root = tree.nodes.get(0);
+    while (root.points != points) {
+      EA_CHECK(!root.is_leaf());
+      const Node first = tree.nodes.get(root.children);
+      root = points.begin < first.points.end ? first : tree.nodes.get(root.children + 1);
     }
-    for (std::size_t i = 0; i < nodes_.size(); ++i) {
-      const bool is_last = nodes_[i].is_leaf() || nodes_[i].points.size() <= kCellPoints;
-      const std::uint64_t stored = std::exchange(nodes_[i].children, is_last ? 0 : nodes_.size());
-      if (is_last) continue;
-      nodes_.resize(nodes_.size() + 2);
-      tree.nodes.get(stored, std::span(nodes_).last(2), nullptr);
-    }
+    centre_ = root.box.centre();
+    top_ = add(root);
   }
 
-  Range points_near(const Position& position) const {
-    const Box spot{position, position};
-    const Node* node = nodes_.data();
-    while (!node->is_leaf()) {
-      const Node* two = &nodes_[node->children];
-      node = two + (space_.squared_gap(spot, two[1].box) < space_.squared_gap(spot, two[0].box));
+  /// The index after each cell's last point, in ascending order.
+  std::span<const std::uint64_t> ends() const { return ends_; }
+
+  std::uint32_t cell_near(Position position) const {
+    for (int axis = 0; tree_.space.periodic() && axis < 3; ++axis) {
+      const double length = tree_.space.length(axis), apart = position[axis] - centre_[axis];
+      if (std::abs(apart) > length / 2) position[axis] -= std::copysign(length, apart);
     }
-    return node->points;
+    std::int32_t part = top_;
+    while (part >= 0) {
+      const Cut& cut = cuts_[part];
+      part = cut.sides[position[cut.axis] > cut.at];
+    }
+    return ~part;
   }
 
  private:
   static constexpr std::uint64_t kCellPoints = Batch::kMaxPoints / 2;
 
-  const Space space_;
-  std::vector<Node> nodes_;
+  /// A side is the number of a cut, or the complement of the number of a cell.
+  struct Cut {
+    double at = 0;
+    int axis = 0;
+    std::int32_t sides[2] = {};
+  };
+
+  std::int32_t add(const Node& node) {
+    if (node.is_leaf() || node.points.size() <= kCellPoints) {
+      ends_.push_back(node.points.end);
+      return ~std::int32_t(ends_.size() - 1);
+    }
+    Node two[2];
+    tree_.nodes.get(node.children, two, nullptr);
+    const std::int32_t parts[] = {add(two[0]), add(two[1])};
+    Cut cut{.sides = {parts[0], parts[1]}};
+    double widest_gap = -kInfinity;
+    for (int axis = 0; axis < 3; ++axis) {
+      for (const int lower : {0, 1}) {
+        const double from = two[lower].box.high[axis], to = two[1 - lower].box.low[axis];
+        if (to - from <= widest_gap) continue;
+        widest_gap = to - from;
+        cut = {(from + to) / 2, axis, {parts[lower], parts[1 - lower]}};
+      }
+    }
+    cuts_.push_back(cut);
+    return std::int32_t(cuts_.size() - 1);
+  }
+
+  const Tree& tree_;
+  Position centre_{};
+  std::vector<Cut> cuts_;
+  std::vector<std::uint64_t> ends_;
+  std::int32_t top_ = 0;
 };
 
 }  // namespace
@@ -127,11 +161,21 @@ void Arrivals::put_in_order(const Tree& tree) {
     return;
   }
   const Outline outline(tree, own_);
+  // A counting sort, in place: the upper halves hold the cells while the lower ones are filled.
+  std::vector<std::uint64_t> next(outline.ends().size());
   for (std::uint64_t place = 0; place < points_.size(); ++place) {
-    const std::uint64_t before = outline.points_near(points_[place].position).end - own_.begin;
-    waiting_[place] = before << kPlaceBits | place;
+    const std::uint64_t cell = outline.cell_near(points_[place].position);
+    waiting_[place] = cell << kPlaceBits;
+    ++next[cell];
   }
-  std::ranges::sort(waiting_);
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), std::uint64_t{0});
+  for (std::uint64_t place = 0; place < points_.size(); ++place)
+    waiting_[next[waiting_[place] >> kPlaceBits]++] |= place;
+  for (std::uint64_t at = 0, cell = 0; const std::uint64_t end : outline.ends()) {
+    for (; at < next[cell]; ++at)
+      waiting_[at] = (end - own_.begin) << kPlaceBits | std::uint32_t(waiting_[at]);
+    ++cell;
+  }
 }
 
 void Arrivals::make_next() {

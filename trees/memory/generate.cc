@@ -186,10 +186,10 @@ class Generator::ClusteredBatch {
 
   explicit ClusteredBatch(const Generator& generator) : generator_(generator) {}
 
-  /// The points must have their ids.
-  void draw(std::span<Point> points) {
+  /// The points must have their ids. Meanwhile it prefetches the memory of the `next`.
+  void draw(std::span<Point> points, std::span<const Point> next) {
     split_off_background(points);
-    pick_spheres();
+    pick_spheres(next);
     draw_discs(in_halos_);
     place_in_spheres(points);
     std::iota(in_halos_.places.begin(), in_halos_.places.end(), 0);
@@ -227,8 +227,9 @@ class Generator::ClusteredBatch {
     in_halos_ = in_halos;
   }
 
-  void pick_spheres() {
+  void pick_spheres(std::span<const Point> next) {
     for (const std::size_t i : in_halos_) {
+      if (i < next.size()) __builtin_prefetch(&next[i]);
       Random random = random_[i];
       halo_[i] = &generator_.spheres_[generator_.pick_halo(random) * (kSubhalos + 1)];
       const auto subhalo = static_cast<int>(random.uniform() * (kSubhalos / kSubhaloShare));
@@ -290,14 +291,20 @@ class Generator::ClusteredBatch {
 
 void Generator::fill(std::uint64_t first_id, std::span<Point> points) const {
   const auto mass = static_cast<float>(1.0 / count_);
-  for (std::uint64_t id = first_id; Point & point : points) point = {.id = id++, .mass = mass};
+  const auto number = [&](std::span<Point> some) {
+    for (Point& point : some) point = {.id = first_id++, .mass = mass};
+  };
   if (distribution_ == Distribution::clustered) {
     ClusteredBatch batch(*this);
-    for (std::size_t done = 0; done < points.size(); done += ClusteredBatch::kMostPoints) {
-      batch.draw(points.subspan(done, std::min(ClusteredBatch::kMostPoints, points.size() - done)));
+    while (!points.empty()) {
+      const std::span some = points.first(std::min(ClusteredBatch::kMostPoints, points.size()));
+      points = points.subspan(some.size());
+      number(some);
+      batch.draw(some, points);
     }
     return;
   }
+  number(points);
   for (Point& point : points) {
     Random random(seed_, point.id);
     if (distribution_ == Distribution::uniform) {

@@ -39,6 +39,15 @@ constexpr double kLeanPoolsOverCall = 1.5;
 constexpr std::uint64_t kBytesPerPeer = 8 << 10;
 /// A cache of fewer blocks would have too few left beside kMostReservedShare and a step's scratch.
 constexpr std::uint64_t kLeastBlocksForFineCalls = 192;
+/// With less cache than this for each, threads evict each other's sources (journal/solver-0.4.md).
+constexpr std::uint64_t kLeastCachePerThread = 16 << 20;
+
+/// How many threads can solve at once without reading their blocks again and again.
+int threads_with_room(const Job& job, const Tree& tree) {
+  if (!tree.layout.exceeds_caches(sizeof(Point))) return job.threads();
+  return int(
+      std::clamp<std::uint64_t>(job.pinnable_bytes() / kLeastCachePerThread, 1, job.threads()));
+}
 
 /// At an accuracy of 1e-5, a call takes five times as much as at the default.
 std::uint64_t bytes_per_call(const Space& space, double accuracy) {
@@ -66,13 +75,15 @@ Targets targets_of(const Batch& batch) { return {batch.points, batch.indices, ba
 }  // namespace
 
 struct TreeForces::PerThread {
-  /// Without `lent` memory, it takes as much from the heap.
-  PerThread(const Tree& tree, const Settings& settings, std::byte* lent, std::size_t bytes)
-      : own(lent ? nullptr : std::make_unique_for_overwrite<std::byte[]>(bytes)),
+  PerThread(Job& job, const Tree& tree, const Settings& settings, const Memory& memory)
+      : reservation(job.scratch(memory.reserved_bytes)),
+        pools(memory.is_lent ? job.scratch(memory.pool_bytes)
+                             : Scratch(new std::byte[memory.pool_bytes])),
         reader(tree),
-        solver(reader, settings, instruction_sets().back(), {lent ? lent : own.get(), bytes}) {}
+        solver(reader, settings, instruction_sets().back(), {pools.get(), memory.pool_bytes}) {}
 
-  std::unique_ptr<std::byte[]> own;
+  Scratch reservation;  // It is never touched.
+  Scratch pools;
   StoredTreeReader reader;
   Solver solver;
   std::vector<Force> forces;
@@ -83,46 +94,51 @@ TreeForces::TreeForces(Job& job, const Tree& tree, const Settings& settings,
     : job_(job), tree_(tree), settings_(settings), rotation_(rotation), threads_(job.threads()) {
   validate(settings, tree.space);
   mesh_ = std::make_unique<JobMesh>(job, tree, settings);
+  const int threads = threads_with_room(job, tree);
+  thread_limit_ = job.limit_threads(threads);
   const std::uint64_t call_bytes = bytes_per_call(tree.space, settings.accuracy);
   // Beside ample pools, a solver takes its lists from the heap, and the cells that overflow.
-  const std::uint64_t heap_bytes = std::max<std::uint64_t>(
-      tree.space.periodic() && job.threads() > 1 ? kListShare * call_bytes : 0,
-      call_bytes - std::min(call_bytes, Solver::memory_bytes()));
-  const double most_share = job.threads() == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
+  const std::uint64_t heap_bytes =
+      std::max<std::uint64_t>(tree.space.periodic() && threads > 1 ? kListShare * call_bytes : 0,
+                              call_bytes - std::min(call_bytes, Solver::memory_bytes()));
+  const double most_share = threads == 1 ? kMostCacheShareOfOne : kMostCacheShareOfSeveral;
   const auto fits = [&](std::uint64_t pool_bytes, double share) {
-    return job.threads() * (pool_bytes + heap_bytes) <= share * job.pinnable_bytes();
+    return threads * (pool_bytes + heap_bytes) <= share * job.pinnable_bytes();
   };
   const std::uint64_t least_bytes =
-      job.threads() == 1
+      threads == 1
           ? Solver::memory_bytes()
           : std::min<std::uint64_t>(Solver::memory_bytes(), kLeanPoolsOverCall * call_bytes);
   if (fits(Solver::memory_bytes(), most_share) ||
       fits(least_bytes, std::min(most_share, kMostReservedShare))) {
-    const std::uint64_t bytes =
-        std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / job.threads(), least_bytes,
-                   kAmpleSolverBytes);
-    scratch_.emplace(job, bytes);
-    if (heap_bytes > 0) reservation_.emplace(job, heap_bytes);
-    const std::uint64_t for_peers =
-        kBytesPerPeer * (dataflow::worker_count(job) - 1) / job.threads();
-    solver_bytes_ = bytes - std::min(for_peers, bytes - least_bytes);
+    const std::uint64_t bytes = std::clamp(job.pinnable_bytes() / kCacheOverAmpleSolvers / threads,
+                                           least_bytes, kAmpleSolverBytes);
+    const std::uint64_t for_peers = kBytesPerPeer * (dataflow::worker_count(job) - 1) / threads;
+    const std::uint64_t pool_bytes = bytes - std::min(for_peers, bytes - least_bytes);
+    memory_ = {pool_bytes, /*is_lent=*/true, heap_bytes + bytes - pool_bytes};
     return;
   }
   const std::uint64_t reserved_bytes = bytes_to_reserve(job, most_share, call_bytes);
-  if (reserved_bytes > 0) reservation_.emplace(job, reserved_bytes / job.threads());
-  thread_limit_ = job.limit_threads(
-      std::max<std::uint64_t>(1, (kCallBytesBeside + reserved_bytes) / call_bytes));
-  solver_bytes_ = std::max(kLeastSolverBytes, kSolverBytesBeside / job.threads());
+  const int solving =
+      int(std::clamp<std::uint64_t>((kCallBytesBeside + reserved_bytes) / call_bytes, 1, threads));
+  thread_limit_ = job.limit_threads(solving);
+  memory_ = {std::max(kLeastSolverBytes, kSolverBytesBeside / threads), /*is_lent=*/false,
+             reserved_bytes / solving};
 }
 
 /// Holes that the solvers leave in the heap would count against the worker's bound from now on.
-TreeForces::~TreeForces() {
-  threads_.clear();
+void TreeForces::free_solvers() {
+  std::vector<Scratch> reservations;  // The heap must have shrunk before the cache grows again.
+  for (std::unique_ptr<PerThread>& thread : threads_) {
+    if (thread) reservations.push_back(std::exchange(thread, nullptr)->reservation);
+  }
   malloc_trim(0);
 }
 
+TreeForces::~TreeForces() { free_solvers(); }
+
 void TreeForces::finish() {
-  for (std::unique_ptr<PerThread>& thread : threads_) thread.reset();
+  free_solvers();
   thread_limit_.reset();
   if (const std::unique_ptr<JobMesh> mesh = std::move(mesh_)) mesh->drop();
 }
@@ -137,10 +153,8 @@ std::span<const Force> TreeForces::of(const Batch& batch) {
   // keeps is a copy of committed data, which an abort does not change.
   std::unique_ptr<PerThread>& mine = threads_[Phase::thread_index()];
   if (!mine) {
-    if (reservation_) reservation_->get<std::byte>(0);
     const Mesh* shared_mesh = mesh_->get();
-    std::byte* lent = scratch_ ? scratch_->get<std::byte>(solver_bytes_).data() : nullptr;
-    auto made = std::make_unique<PerThread>(tree_, settings_, lent, solver_bytes_);
+    auto made = std::make_unique<PerThread>(job_, tree_, settings_, memory_);
     made->solver.set_mesh(shared_mesh);
     made->solver.set_rotation(rotation_);
     mine = std::move(made);

@@ -1,7 +1,6 @@
 // The solver at work on a tree in arrays.
 #pragma once
 
-#include "dataflow/passes/thread_scratch.h"
 #include "trees/gravity/solver.h"
 #include "trees/sweep.h"
 
@@ -27,16 +26,21 @@ class TreeForces {
 
  private:
   struct PerThread;
+  /// Of each thread.
+  struct Memory {
+    std::uint64_t pool_bytes = 0;
+    bool is_lent = false;              ///< The pools come from the cache, and not from the heap.
+    std::uint64_t reserved_bytes = 0;  ///< What the cache gives up besides, to pay for the heap.
+  };
+
+  void free_solvers();
 
   Job& job_;
   const Tree& tree_;
   Settings settings_;
   Rotation rotation_;
   std::unique_ptr<JobMesh> mesh_;
-  std::uint64_t solver_bytes_ = 0;
-  std::optional<ThreadScratch> scratch_;  // For the solvers, if the cache can spare it.
-  // This shrinks the cache by what the solvers take from the heap. It is never touched.
-  std::optional<ThreadScratch> reservation_;
+  Memory memory_;
   std::shared_ptr<void> thread_limit_;
   std::vector<std::unique_ptr<PerThread>> threads_;
 };

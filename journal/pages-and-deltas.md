@@ -29,7 +29,7 @@ checkouts a second, and 119 and 172 us. A small main job wrote 433 and read 452 
 | In the manifest | 76 bytes of memory for each block in place of 12, without a bound: 30 MB at 400,000 blocks. Old stores gain nothing. Not built. |
 | **In a bounded cache in memory** | Nothing more is written, and old stores gain too. |
 
-The cache has the value of the block's CRC at the end of each page. The last value is the manifest's checksum, and any run of
+([They have since moved to the disk.](page-checksums.md)) The cache has the value of the block's CRC at the end of each page. The last value is the manifest's checksum, and any run of
 pages is verified by one call. The values are computed at a write, or from a verified read of the whole block. So the price is
 one whole read of each block that an earlier job wrote. **The cache covers 2.5 GB of a worker's disk, or five times its `--cache`
 if that is more.** Beyond that, a growing share of uniform misses reads whole blocks again.
@@ -110,3 +110,18 @@ A worker made a checkout in 9.6 us, and a hit took 1.2. So the 4.1% that miss, w
 
 **Roofline.** A worker waits for each miss, and there are nine reads of the disk for ten misses. If a miss took 100 us and nothing else cost time, a checkout would take 5.3 us. The mark needs a tenth less time than now.
 The profile is flat: the kernel has a quarter, and no function of the library has more than 3%. Fewer misses would gain most, and a cache of pages beside that of blocks could give those. No other design was built.
+
+## Chains of ten
+
+The pages' checksums are now [on the disk](page-checksums.md), and busy rows are [cached as lines](line-cache.md). Format 6 allows 16 deltas in a chain, and the store makes ten.
+
+| `bench sparse`, one run each | Chains of four | Of ten |
+|---|---|---|
+| Bytes written over those changed, with the last merge | 13.6 | 12.1 to 12.3 |
+| ... without it | 3.6 | 2.1 to 2.3 |
+
+**Wrong guess: that short chains are better for readers.** A joined delta spans two or three pages, and a small read takes them all. Only a random read of a whole block pays,
+with up to eleven requests for five. Ten also happens to be the benchmark's number of epochs. Over the 16 that such a block lasts, the figure is 11.2 for chains of four and 9.2 for ten, by computation.
+
+Deltas now take up to three quarters of their table before chains stop growing. The manifest keeps the room that they took, so chains stay at four once it has 1/256 of the quota.
+A small read that falls within its newest delta's zones reads that first if the delta fills half of them, and then seldom needs the page beneath.

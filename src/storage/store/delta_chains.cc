@@ -18,6 +18,10 @@ constexpr uint64_t kMaxPackBytes = 256 << 10;
 /// The memory for one delta, in the table of blocks and in DeltaPages.
 constexpr uint64_t kMemoryPerDelta = 80;
 constexpr uint64_t kLeastDeltaTableBytes = 4 << 20;
+/// The manifest keeps the room that its deltas took. So once it has this fraction of the quota,
+/// chains are joined at this length.
+constexpr uint64_t kQuotaOverManifest = 256;
+constexpr size_t kShortChain = 4;
 
 std::string parts_of(const IntervalSet& bytes, const Buffer& block) {
   std::string parts;
@@ -32,6 +36,20 @@ Zones zones_touched(const IntervalSet& bytes, uint32_t block_bytes) {
     for (uint32_t zone = begin / zone_bytes; zone * zone_bytes < end; ++zone) zones.set(zone);
   }
   return zones;
+}
+
+/// Whether the delta touches all of these zones, and fills at least half of its zones' bytes.
+bool probably_covers(const BlockDelta& delta, const Zones& zones, uint32_t block_bytes) {
+  return (zones & ~delta.zones).none() &&
+         2 * uint64_t{delta.bytes} >= delta.zones.count() * (block_bytes / kDeltaZones);
+}
+
+IntervalSet bytes_in(const Buffer& parts, uint32_t block_bytes) {
+  IntervalSet bytes;
+  for_each_part(parts.view(), block_bytes, [&](uint32_t offset, std::string_view part) {
+    bytes.add({offset, offset + static_cast<uint32_t>(part.size())});
+  });
+  return bytes;
 }
 
 uint64_t bytes_of(std::span<const BlockDelta> deltas) {
@@ -103,9 +121,27 @@ Task<bool> ShadowStore::read_bytes_of_chain(Chain chain, const IntervalSet& byte
   const auto elsewhere = std::ranges::remove_if(
       chain.deltas, [&](const BlockDelta& delta) { return (delta.zones & zones).none(); });
   chain.deltas.erase(elsewhere.begin(), elsewhere.end());
+  if (chain.deltas.empty()) return read_bytes_of_slot(*chain.base, bytes, std::move(into));
+  if (probably_covers(chain.deltas.back(), zones, contents_.block_bytes))
+    return read_deltas_first(std::move(chain), bytes, std::move(into));
   Task<bool> read_base = read_bytes_of_slot(*chain.base, bytes, into);
-  if (chain.deltas.empty()) return read_base;
   return lay_deltas_over(std::move(read_base), std::move(chain), std::move(into));
+}
+
+/// Reads nothing but the newest delta if that has all of the bytes.
+Task<bool> ShadowStore::read_deltas_first(Chain chain, const IntervalSet& bytes, Buffer into) {
+  const Finally unpin_base(slots_.pin(chain.base->slot));
+  const Finally unpin_deltas(pin_deltas(slots_, chain.deltas));
+  Buffer newest;
+  co_await read_parts(chain.deltas.back(), newest);
+  if (!newest) co_return false;
+  chain.deltas.pop_back();
+  if (!bytes_in(newest, block_bytes()).covers(bytes)) {
+    Task<bool> read_base = read_bytes_of_slot(*chain.base, bytes, into);
+    const bool is_intact = co_await lay_deltas_over(std::move(read_base), std::move(chain), into);
+    if (!is_intact) co_return false;
+  }
+  co_return apply_delta(newest.view(), into.span());
 }
 
 /// All reads begin, and so pin their pages, before this first waits.
@@ -147,10 +183,11 @@ bool ShadowStore::has_room_for_deltas() const {
              quota_.limit_bytes;
 }
 
-/// A block's first delta saves the most, so the second half of the memory is kept for those.
+/// A block's first delta saves the most, so the last quarter of the memory is kept for those.
 size_t ShadowStore::longest_chain(BlockId block) const {
   const uint64_t most = std::max(table_bytes_, kLeastDeltaTableBytes) / kMemoryPerDelta;
-  if (delta_pages_.deltas() < most / 2) return kLongestChain;
+  const bool is_manifest_small = quota_.manifest_bytes < quota_.limit_bytes / kQuotaOverManifest;
+  if (delta_pages_.deltas() < most * 3 / 4) return is_manifest_small ? kLongestChain : kShortChain;
   const size_t present = deltas_in(contents_.held, block).size();
   return delta_pages_.deltas() < most ? std::max<size_t>(present, 1) : std::min<size_t>(present, 1);
 }
@@ -217,11 +254,7 @@ Task<bool> ShadowStore::join_deltas(Chain chain, IntervalSet& changed, Buffer co
 
   const std::string newest = parts_of(changed, contents);
   for (const Buffer& parts : older) {
-    IntervalSet bytes;
-    for_each_part(parts.view(), block_bytes(), [&](uint32_t offset, std::string_view part) {
-      bytes.add({offset, offset + static_cast<uint32_t>(part.size())});
-    });
-    changed.add(bytes);
+    changed.add(bytes_in(parts, block_bytes()));
     apply_parts(parts.view(), contents.span());
   }
   apply_parts(newest, contents.span());

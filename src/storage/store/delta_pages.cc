@@ -35,11 +35,7 @@ uint64_t unmerged_bytes_of(const BlockTable& held, const Changes& changes) {
 }
 
 std::function<void()> pin_pages(SlotPool& slots, const BlockDelta& delta) {
-  std::vector<std::function<void()>> unpins;
-  for_each_page(delta, [&](Slot page) { unpins.push_back(slots.pin(page)); });
-  return [unpins = std::move(unpins)] {
-    for (const auto& unpin : unpins) unpin();
-  };
+  return pin_deltas(slots, {&delta, 1});
 }
 
 /// Empty if they can't be read.
@@ -64,6 +60,16 @@ Buffer verified_parts(const Buffer& pages, const BlockDelta& delta) {
 }
 
 }  // namespace
+
+std::function<void()> pin_deltas(SlotPool& slots, std::span<const BlockDelta> deltas) {
+  std::vector<std::function<void()>> unpins;
+  for (const BlockDelta& delta : deltas) {
+    for_each_page(delta, [&](Slot page) { unpins.push_back(slots.pin(page)); });
+  }
+  return [unpins = std::move(unpins)] {
+    for (const auto& unpin : unpins) unpin();
+  };
+}
 
 void PageUsers::add(const BlockDelta& delta, SlotVisitor first_use) {
   ++deltas_;

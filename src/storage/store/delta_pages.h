@@ -43,6 +43,9 @@ class DeltaPages : public PageUsers {
   uint64_t unmerged_bytes_ = 0;
 };
 
+/// Keeps their pages from being reused until the result has been called.
+[[nodiscard]] std::function<void()> pin_deltas(SlotPool& slots, std::span<const BlockDelta> deltas);
+
 /// Returns the delta's parts, or an empty buffer if they are corrupt or can't be read. Its pages
 /// are pinned meanwhile.
 Task<Buffer> read_delta(WatchedDisk& disk, SlotPool& slots, BlockDelta delta);

@@ -11,7 +11,7 @@
 namespace epocharray::store {
 
 /// A block with so many deltas gets no further one, but has its newest joined.
-constexpr size_t kLongestChain = 4;
+constexpr size_t kLongestChain = 10;
 static_assert(kLongestChain <= kMaxDeltas);
 
 /// Moves blocks between buffers and slots, and keeps the tables that say which block is where. New
@@ -140,6 +140,7 @@ class ShadowStore final : public Store {
   Task<Read> read_chain(Chain chain, int tries, Buffer into, Form form);
   Task<bool> read_whole_slot(Location location, int tries, Buffer into);
   Task<bool> read_bytes_of_chain(Chain chain, const IntervalSet& bytes, Buffer into);
+  Task<bool> read_deltas_first(Chain chain, const IntervalSet& bytes, Buffer into);
   Task<bool> lay_deltas_over(Task<bool> read_base, Chain chain, Buffer into);
   Task<> read_parts(BlockDelta delta, Buffer& parts);
   uint64_t pack_bytes() const;

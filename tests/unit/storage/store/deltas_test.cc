@@ -236,6 +236,26 @@ TEST_F(Deltas, StayFrozenWhileLaterEpochsReplaceThem) {
   EXPECT_TRUE(expand(into.span(), read.encoded_bytes) && into.view() == wanted);
 }
 
+TEST_F(Deltas, SpareASmallReadThePageBeneathThem) {
+  const auto pages_for = [&](Interval bytes) {
+    world.run_for(1s);  // Recent pages of deltas are shared.
+    const uint64_t before = counters[Counter::disk_bytes_read];
+    const Buffer into = block_of(0);
+    EXPECT_EQ(wait(store->read_part(BlockId{0}, IntervalSet(bytes), into)),
+              Store::Read::Status::data);
+    EXPECT_EQ(into.view().substr(bytes.begin, bytes.size()),
+              expected[0].view().substr(bytes.begin, bytes.size()));
+    return (counters[Counter::disk_bytes_read] - before) / kPageBytes;
+  };
+  for (const Interval bytes : {Interval{90, 110}, Interval{100, 300}}) {
+    EXPECT_TRUE(change(0, bytes));
+    save();
+  }
+  EXPECT_EQ(pages_for({100, 300}), 1);
+  EXPECT_EQ(pages_for({98, 300}), 3) << "in the same zones, but two bytes are the older delta's";
+  EXPECT_EQ(pages_for({200, 302}), 2);
+}
+
 TEST_F(Deltas, WaitForAHeadThatOlderVersionsRefuse) {
   const std::string name = name_of(manifest().position.file);
   const std::string file = disk.contents(name);

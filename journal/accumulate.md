@@ -78,3 +78,24 @@ from 2.8 to about 1. **Wrong guess:** that the sort would gain as much from loca
 **The mark is not shown in the first shape, and is missed in the second.** A sum costs about 280 ns of CPU, and an atomic add in memory 47. So eight cores that never waited would give 6, and that is this design's roofline.
 Two workers of four threads keep only about four cores busy. We take the cause to be that a thread waits for its updates to arrive before it adds more, and did not test that. A second buffer would end the wait, but
 halves the first. Partitioning by extent in place of sorting would save the sorts and merges, about a quarter, but no longer bounds the disk by the records that are touched. Neither was built.
+
+## Sparse blocks
+
+The collector checked out each touched block whole, so a sum into five of 256 rows wrote 64 KiB twice: about 90 times the changed bytes. It now counts a block's distinct records as they
+come. While they are few, they are gathered and scattered with those of other blocks, and so become deltas. `bench sparse --only row-sums` writes 11.3 times the changed bytes with the last merge; the mark is 14.
+
+Three epochs of uniform 8-byte sums into 256 MiB, from Python on four workers. One run each, before and after, on a crowded host:
+
+| Records that change | Noise: MB written | MB read | CPU s | Small counts: MB written | MB read | CPU s |
+|---|---|---|---|---|---|---|
+| 0.02% | 1,233, 0.5 | 517, 45 | 2.0, 0.5 | 231, 0.5 | 98, 33 | 1.3, 0.4 |
+| 0.5% | 1,536, 12 | 732, 633 | 2.4, 1.4 | 288, 12 | 117, 113 | 1.7, 1.1 |
+| 3% | 1,544, 124 | 702, 805 | 2.8, 3.1 | 296, 296 | 125, 131 | 2.0, 2.2 |
+| 10%, which takes the old path | 1,589, 1,589 | 609, 664 | 3.7, 4.4 | 335, 341 | 161, 170 | 3.1, 3.4 |
+
+The limit is a seventh of the block, where writing it whole costs 14 times the bytes. Each record counts 24 bytes more, because near 3% of 8-byte records the two paths take the same CPU time.
+
+**Wrong guess: that the block's length would do as the measure.** The counts compress to 12 KiB, so the store refused their deltas, and both replicas read and merged each block: 3.2 s and 342 MB read at 3%.
+The limit is now also a seventh of the slot.
+
+An extent with more than eight updates for each block is still read whole, ahead of its turn. Its updates are counted with their repeats, so Zipf's rows read 42 times their bytes, where pages would give 16.

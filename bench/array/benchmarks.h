@@ -52,14 +52,14 @@ struct MixedOptions {
 Figures mixed(Job& job, const MixedOptions& options);
 
 /// Small, scattered accesses: gathers of rows of 256 bytes by Zipf's law, epochs that change a few
-/// rows of each block, and sums of 8 bytes at random.
+/// rows of each block or add to rows by Zipf's law, and sums of 8 bytes at random.
 struct SparseOptions {
   uint64_t seed = 1;
   double array_over_cache = 1.8;
   double gathered = 0.5;  ///< The rows that are asked for, over those of the array.
   double changed = 0.02;  ///< The share of the rows that each epoch changes.
   int epochs = 10;
-  std::string only;  ///< "rows" or "sums", to leave out the other.
+  std::string only;  ///< "rows", "row-sums" or "sums", to leave out the others.
 };
 Figures sparse(Job& job, const SparseOptions& options);
 

@@ -1,5 +1,6 @@
 #include <atomic>
 #include <cmath>
+#include <numeric>
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
@@ -12,10 +13,15 @@ namespace {
 constexpr uint64_t kRowWords = 256 / 8;
 using Row = std::array<uint64_t, kRowWords>;
 constexpr uint64_t kRowsPerCall = 10'000;
+/// Zipf's law repeats so much that it takes about this many draws for each distinct row.
+constexpr uint64_t kDrawsPerRow = 3;
 constexpr uint64_t kSumsPerItem = 1 << 16;
 constexpr std::array kCounters{"disk_bytes_read", "disk_bytes_written", "scrubbed_bytes"};
 
 uint64_t calls_for(uint64_t count, uint64_t per_call) { return (count + per_call - 1) / per_call; }
+
+/// A value's part of a total that shows sums which were lost, repeated or added in the wrong place.
+uint64_t weighted(uint64_t index, uint64_t value) { return value * (scramble(index) % 1024 + 1); }
 
 /// An array of rows. A row's first word tells which epoch wrote it, and the rest follows from that.
 class Rows {
@@ -80,6 +86,50 @@ class Rows {
             {"written_so_far_over_changed", written / changed}};
   }
 
+  /// Epochs that add to rows by Zipf's law. A row that is drawn several times has changed once.
+  /// The rows' contents are of no further use afterwards.
+  Figures accumulate() const {
+    const uint64_t calls = calls_for(kDrawsPerRow * share_of_rows(options_.changed), kRowsPerCall);
+    const Zipf zipf(rows_.size(), options_.seed);
+    const auto draw = [&](int epoch, uint64_t call) {
+      Random random(word_at(options_.seed + epoch, call));
+      std::vector<uint64_t> indices(kRowsPerCall);
+      for (uint64_t& index : indices) index = zipf(random);
+      return indices;
+    };
+    std::vector<Row> ones(kRowsPerCall);
+    for (Row& row : ones) row.fill(1);
+    uint64_t expected = weighted_total();
+    const Stopwatch watch;
+    const Totals totals = count([&] {
+      for (int epoch = 1; epoch <= options_.epochs; ++epoch) {
+        job_.phase("accumulate rows", [&](Phase& phase) {
+          const Accumulator<Row> sums = phase.accumulate(rows_, Reduce::sum);
+          phase.for_each(calls, [&](uint64_t call) { sums.add(draw(epoch, call), ones); });
+        });
+      }
+    });
+    const double seconds = watch.seconds();
+    double changed = 0;
+    for (int epoch = 1; epoch <= options_.epochs; ++epoch) {
+      std::vector<bool> is_changed(rows_.size());
+      for (uint64_t call = 0; call < calls; ++call) {
+        for (const uint64_t index : draw(epoch, call)) {
+          is_changed[index] = true;
+          expected += weighted(index, kRowWords);
+        }
+      }
+      changed += static_cast<double>(std::ranges::count(is_changed, true) * sizeof(Row));
+    }
+    if (weighted_total() != expected) throw std::runtime_error("the rows' sums are wrong");
+    const double written = totals.at("disk_bytes_written");
+    return {{"accumulate_seconds_per_epoch", seconds / options_.epochs},
+            {"accumulate_written_bytes_over_changed",
+             (written + totals.at("unmerged_bytes")) / changed},
+            {"accumulate_read_bytes_over_changed",
+             (totals.at("disk_bytes_read") - totals.at("scrubbed_bytes")) / changed}};
+  }
+
   void drop() const { rows_.drop(); }
 
  private:
@@ -103,6 +153,21 @@ class Rows {
         throw std::runtime_error("wrong answer in row " + std::to_string(indices[place]));
       }
     }
+  }
+
+  /// A phase. The total wraps around.
+  uint64_t weighted_total() const {
+    const Results results = job_.phase("add up the rows", [&](Phase& phase) {
+      phase.for_each(rows_.chunks(), [&](Range range) {
+        uint64_t total = 0;
+        for (uint64_t index = range.begin; const Row& row : rows_.read(range)) {
+          total += weighted(index++, std::reduce(row.begin(), row.end()));
+        }
+        phase.sum("low", total & UINT32_MAX);
+        phase.sum("high", total >> 32);
+      });
+    });
+    return (static_cast<uint64_t>(results.integer("high")) << 32) + results.integer("low");
   }
 
   /// One phase. Each epoch changes other rows, which are spread evenly.
@@ -146,9 +211,6 @@ void draw_sums(uint64_t seed, uint64_t item, uint64_t words, const auto& add) {
     add(static_cast<uint64_t>(__uint128_t{drawn} * words >> 64), drawn % 256);
   }
 }
-
-/// A value's part of a total that shows sums which were lost, repeated or added in the wrong place.
-uint64_t weighted(uint64_t index, uint64_t value) { return value * (scramble(index) % 1024 + 1); }
 
 /// The first worker adds in its own memory, on as many threads as the whole job has.
 Results add_in_memory(Job& job, uint64_t seed, uint64_t items, uint64_t words) {
@@ -210,7 +272,7 @@ Figures sparse(Job& job, const SparseOptions& options) {
   if (blocks == 0) throw UsageError("--array-over-cache leaves the array without a block");
   if (options.changed > 1) throw UsageError("--changed is a share of the rows, so at most 1");
   Figures figures{{"blocks", blocks}};
-  if (options.only != "sums") {
+  if (options.only.empty() || options.only == "rows") {
     const Rows rows(job, options, blocks);
     figures.update(rows.gather());
     figures.update(rows.change());
@@ -218,7 +280,13 @@ Figures sparse(Job& job, const SparseOptions& options) {
     for (const auto& [key, value] : again.items()) figures["later_" + key] = value;
     rows.drop();
   }
-  if (options.only != "rows") figures.update(accumulate(job, options.seed, blocks));
+  if (options.only.empty() || options.only == "row-sums") {
+    const Rows rows(job, options, blocks);
+    figures.update(rows.accumulate());
+    rows.drop();
+  }
+  if (options.only.empty() || options.only == "sums")
+    figures.update(accumulate(job, options.seed, blocks));
   return figures;
 }
 

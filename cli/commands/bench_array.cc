@@ -154,7 +154,7 @@ Action define_bench_sparse(CLI::App& app) {
                       "The share of the rows that each epoch changes");
   add_positive_option(app, "--epochs", options->epochs, "How many epochs change rows");
   app.add_option("--only", options->only, "Run only this part")
-      ->check(CLI::IsMember({"rows", "sums"}));
+      ->check(CLI::IsMember({"rows", "row-sums", "sums"}));
   app.footer("Example: epocharray bench sparse --workers 2 --threads 4 --cache 256MiB");
   return benchmark(app, {.workers = 8, .machines = 4, .cache_bytes = 64 * kMiB}, options,
                    bench::sparse);

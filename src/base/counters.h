@@ -39,7 +39,7 @@ namespace epocharray {
   X(network_bytes_between_machines)                                                               \
   /* The disk, and compression */                                                                 \
   X(disk_bytes_read) X(disk_bytes_written) X(blocks_compressed) X(bytes_fetched)                  \
-  X(page_reads) X(deltas_written) X(deltas_joined) X(unmerged_bytes)                              \
+  X(page_reads) X(deltas_written) X(deltas_joined) X(unmerged_bytes) X(line_hits)                 \
   /* Checkpoints */                                                                               \
   X(checkpoint_bytes_written) X(checkpoint_bytes_restored) X(checkpoint_wait_us)                  \
   /* Scrubbing */                                                                                 \

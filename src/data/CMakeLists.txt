@@ -5,7 +5,7 @@ ea_library(claims
 
 ea_library(fetch
   SOURCES fetch/block_server.cc fetch/fetch_call.cc fetch/fetcher.cc fetch/hot_blocks.cc
-          fetch/parts.cc fetch/relay_tree.cc fetch/routes.cc
+          fetch/line_cache.cc fetch/parts.cc fetch/relay_tree.cc fetch/routes.cc
   DEPENDS ea_cache ea_ownership ea_store absl::flat_hash_set)
 
 ea_library(sharing SOURCES sharing/directory.cc sharing/machine_sharing.cc DEPENDS ea_fetch)
@@ -23,8 +23,8 @@ ea_library(view
   DEPENDS ea_sharing ea_write)
 
 ea_library(accumulate
-  SOURCES accumulate/accumulations.cc accumulate/combiner.cc accumulate/update_log.cc
-          accumulate/updates.cc
+  SOURCES accumulate/accumulations.cc accumulate/applier.cc accumulate/combiner.cc
+          accumulate/update_log.cc accumulate/updates.cc
   DEPENDS ea_collectives ea_view)
 
 ea_library(stealing

@@ -61,12 +61,15 @@ Attempt::Attempt(Context& context, Peers& peers, Rounds& rounds, const Layout& l
       view_(context, peers, sharing, fetcher_, writer_, memory.cache, memory.scratch_frames,
             memory.write_buffers, scope_),
       server_(context, peers, durable_state.store(), fetcher_, memory.cache, memory.serving, view_),
-      part_server_(context, durable_state.store(), memory.cache.frames(), memory.serving, view_),
-      scattered_(context, peers, fetcher_, view_, memory.cache, part_policy, block_bytes_,
+      lines_(context, memory.cache, block_bytes_, scope_),
+      part_server_(context, durable_state.store(), memory.cache.frames(), memory.serving, view_,
+                   lines_),
+      scattered_(context, peers, fetcher_, view_, memory.cache, lines_, part_policy, block_bytes_,
                  on_error),
       access_(context, catalogue_, peers.roster(), block_bytes_, memory.cache, claimant_, writer_,
               view_, scattered_, memory.write_buffers, scope_),
-      accumulations_(context, peers, rounds, layout, access_, spill_, block_bytes_, scope_),
+      accumulations_(context, peers, rounds, layout, durable_state.store(), access_, spill_,
+                     block_bytes_, scope_),
       work_(context, peers, [this](WorkerId victim) { fetcher_.spare(victim); }),
       cancel_tasks_([this] {
         scattered_.close();

@@ -87,6 +87,7 @@ class Attempt {
   Merger merger_;
   View view_;
   BlockServer server_;
+  LineCache lines_;
   PartServer part_server_;
   ScatteredReads scattered_;
   Access access_;

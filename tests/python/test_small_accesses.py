@@ -62,3 +62,51 @@ def test_the_first_touch_in_a_later_job_takes_pages(start, folder, shift, pages)
         file.unlink()
     assert bytes_per_block() > 7 * PAGE_BYTES
     start("verify", "--dir", "store").succeeds()
+
+
+SUMS = """
+job.phase("fill", fill)
+def drawn(item):
+    # Blocks get few rows and many repeats, but the first gets all of its rows.
+    ids = np.random.default_rng(item).zipf(1.3, 3000) * 2654435761 % ROWS
+    return np.concatenate([ids, np.arange(ROWS_PER_BLOCK)])
+
+def add(phase):
+    sums = phase.accumulate(x, "sum")
+    for item in phase.share(4):
+        sums.add(drawn(item), np.full((len(drawn(item)), 32), item + 1, "u8"))
+print_cost(add)
+expected = rows_at(np.arange(ROWS))
+for item in range(4):
+    np.add.at(expected, drawn(item), np.uint64(item + 1))
+job.phase("check", lambda phase: np.testing.assert_array_equal(x[:], expected))
+"""
+
+
+def test_sums_into_few_rows_are_saved_as_those_rows(start):
+    cost = cost_of(run(start, SUMS))
+    assert cost["deltas_written"] > 500 and cost["disk_bytes_written"] < 4 << 20
+
+
+BUSY_ROWS = """
+job.phase("fill", fill)
+busy = np.arange(0, ROWS, ROWS_PER_BLOCK) + 7
+def read(times):
+    for row in np.random.default_rng(job.rank).choice(busy, 4000):
+        with x.read(row, row + 1) as view:
+            assert (view == rows_at(np.array([row])) * np.uint64(times)).all()
+    for _ in range(4):
+        assert (x[busy] == rows_at(busy) * np.uint64(times)).all()
+
+def read_and_double(phase):
+    read(1)
+    mine = busy[job.rank::2]
+    x[mine] = rows_at(mine) * np.uint64(2)
+    assert (x[mine] == rows_at(mine) * np.uint64(2)).all()
+print_cost(read_and_double)
+job.phase("read again", lambda phase: read(2))
+"""
+
+
+def test_busy_rows_of_cold_blocks_are_cached_and_never_stale(start):
+    assert cost_of(run(start, BUSY_ROWS))["line_hits"] > 1000

@@ -83,8 +83,10 @@ ea_test(sync_test SOURCES cluster/collectives/changes_test.cc commit/pace_test.c
         DEPENDS ea_commit)
 ea_test(setup_test SOURCES worker/setup_test.cc DEPENDS ea_worker)
 ea_test(monitoring_test SOURCES monitoring/monitoring_test.cc DEPENDS ea_display ea_recorder)
-ea_test(fetch_test SOURCES data/fetch/hot_blocks_test.cc data/fetch/relay_tree_test.cc
-        DEPENDS ea_fetch ea_ledger_record)
+ea_test(fetch_test
+        SOURCES data/fetch/hot_blocks_test.cc data/fetch/line_cache_test.cc
+                data/fetch/relay_tree_test.cc
+        DEPENDS ea_fetch ea_ledger_record ea_sim)
 ea_test(memory_test SOURCES data/memory_test.cc DEPENDS ea_data ea_sim)
 ea_test(resend_test SOURCES rpc/call_log_test.cc rpc/flow_judge_test.cc DEPENDS ea_rpc)
 ea_test(view_test SOURCES data/view/scatter_order_test.cc DEPENDS ea_view)

@@ -28,16 +28,6 @@ size_t count_shards(const Settings& settings, const ArrayShape& shape) {
   return std::max<size_t>(1, std::min<size_t>(most, settings.threads));
 }
 
-/// Where the updates of a block's records end, if one of them is at `position`.
-size_t end_of_block(const Updates& updates, size_t position, Range records) {
-  size_t end = updates.size();
-  while (position + 1 < end) {
-    const size_t middle = (position + end) / 2;
-    (updates.index(middle) < records.end ? position : end) = middle;
-  }
-  return end;
-}
-
 }  // namespace
 
 size_t Accumulations::cache_share_bytes(const Settings& settings) {
@@ -51,11 +41,13 @@ size_t Accumulations::buffer_bytes(const Settings& settings) {
 }
 
 Accumulations::Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
-                             Access& access, SpillArea& spill, uint32_t block_bytes, Scope& scope)
+                             const Store& store, Access& access, SpillArea& spill,
+                             uint32_t block_bytes, Scope& scope)
     : context_(context),
       peers_(peers),
       rounds_(rounds),
       layout_(layout),
+      store_(store),
       access_(access),
       spill_(spill),
       block_bytes_(block_bytes),
@@ -193,11 +185,12 @@ std::pair<size_t, SentUpdates> Accumulations::take_extent(Array& array, SentUpda
 
   const size_t number = scramble(raw(extent)) % array.shards.size();
   Shard& shard = array.shards[number];
-  BlockMask& touched = shard.touched[extent];
-  for (BlockMask fresh = blocks & ~touched; fresh != 0; fresh &= fresh - 1) {
+  TouchedExtent& touched = shard.touched[extent];
+  for (BlockMask fresh = blocks & ~touched.blocks; fresh != 0; fresh &= fresh - 1) {
     shard.log->expect(shape.records_of(block_at(extent, std::countr_zero(fresh))).size());
   }
-  touched |= blocks;
+  touched.blocks |= blocks;
+  touched.updates += count;
   return {number, taken};
 }
 
@@ -217,46 +210,8 @@ Task<> Accumulations::apply() {
 }
 
 Task<> Accumulations::apply_to(const Array& array, Shard& shard) {
-  const ArrayShape& shape = array.shape;
-  std::vector<Range> records(1);  // Of the block that is open.
-  std::vector<OpenWrite> open;
-  std::optional<ExtentId> extent;
-  prefetch_next_extent(shape, shard);
-  for (;;) {
-    const Updates updates = co_await shard.log->read();
-    if (updates.empty()) break;
-    for (size_t position = 0; position < updates.size();) {
-      if (const uint64_t index = updates.index(position); index >= records[0].end) {
-        if (!open.empty()) access_.release(std::move(open[0]));
-        const BlockId block = shape.block_of(index);
-        if (std::exchange(extent, extent_of(block)) != extent_of(block)) {
-          prefetch_next_extent(shape, shard);
-        }
-        records[0] = shape.records_of(block);
-        open = co_await access_.write(shape.id(), records, Intent::write);
-      }
-      const size_t first = std::exchange(position, end_of_block(updates, position, records[0]));
-      const std::span<const std::byte> of_block = updates.bytes(first, position);
-      const auto combine = [&, block = open[0].span().data()] {
-        array.combiner.apply(of_block, records[0].begin, block);
-      };
-      co_await work_on_updates(context_, of_block.size(), combine);
-    }
-  }
-  if (!open.empty()) access_.release(std::move(open[0]));
-}
-
-/// Prefetches the touched blocks of the first extent for which that has not been done.
-void Accumulations::prefetch_next_extent(const ArrayShape& shape, Shard& shard) {
-  if (shard.touched.empty()) return;
-  const auto [extent, blocks] = *shard.touched.begin();
-  shard.touched.erase(shard.touched.begin());
-  std::vector<Range> ranges;
-  for (uint32_t position = 0; position < kExtentBlocks; ++position) {
-    const BlockId block = block_at(extent, position);
-    if ((blocks & mask_of(block)) != 0) ranges.push_back(shape.records_of(block));
-  }
-  access_.prefetch(shape.id(), ranges, Intent::write);
+  Applier applier(context_, access_, store_, array.shape, array.combiner, std::move(shard.touched));
+  co_await applier.run(*shard.log);
 }
 
 }  // namespace epocharray

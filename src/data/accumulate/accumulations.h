@@ -1,12 +1,9 @@
 // Arrays into which all workers add in one epoch, without claims.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <map>
 
-#include "data/accumulate/update_log.h"
-#include "data/view/access.h"
+#include "data/accumulate/applier.h"
 #include "rpc/rounds.h"
 
 namespace epocharray {
@@ -28,7 +25,8 @@ class Accumulations {
   static size_t cache_share_bytes(const Settings& settings);
 
   Accumulations(Context& context, Peers& peers, Rounds& rounds, const Layout& layout,
-                Access& access, SpillArea& spill, uint32_t block_bytes, Scope& scope);
+                const Store& store, Access& access, SpillArea& spill, uint32_t block_bytes,
+                Scope& scope);
 
   /// A barrier. Throws UsageError on every worker, and changes nothing, if any has written the
   /// array in this epoch. If the workers disagree about what to accumulate, the epoch is aborted.
@@ -48,8 +46,7 @@ class Accumulations {
   /// The updates of some of an array's extents. Threads work on different shards at the same time.
   struct Shard {
     std::unique_ptr<UpdateLog> log;
-    /// The blocks that the log has updates for.
-    absl::btree_map<ExtentId, BlockMask> touched;
+    TouchedExtents touched;
   };
   struct Array {
     ArrayShape shape;
@@ -62,12 +59,12 @@ class Accumulations {
   Task<> send_some(ArrayId array, const Updates& updates, WorkerId collector,
                    std::span<const uint32_t> positions);
   Task<> apply_to(const Array& array, Shard& shard);
-  void prefetch_next_extent(const ArrayShape& shape, Shard& shard);
 
   Context& context_;
   Peers& peers_;
   Rounds& rounds_;
   const Layout& layout_;
+  const Store& store_;
   Access& access_;
   SpillArea& spill_;
   const uint32_t block_bytes_;

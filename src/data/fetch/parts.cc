@@ -69,11 +69,12 @@ const std::byte* PartsRequest::bytes_of(size_t position) const {
 }
 
 PartServer::PartServer(Context& context, Store& store, size_t cache_frames, BufferPool& buffers,
-                       CachedBlocks& cached)
+                       CachedBlocks& cached, LineCache& lines)
     : context_(context),
       store_(store),
       buffers_(buffers),
       cached_(cached),
+      lines_(lines),
       requests_(cache_frames),
       answered_(context.loop) {}
 
@@ -125,38 +126,54 @@ Task<> PartServer::answer(Incoming call) {
 /// `into` holds zeros at first.
 Task<> PartServer::read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,
                              char& is_missing) {
-  Requests& requests = requests_[block];
-  const bool is_paid_for = requests.spent_bytes >= store_.block_bytes();
-  if (!is_paid_for) requests.spent_bytes += bytes_of_pages(bytes);
   const bool is_hot =
-      is_checkout && requests.checkouts.note(context_.loop.now()) > HotBlocks::kFanOut;
+      is_checkout && requests_[block].checkouts.note(context_.loop.now()) > HotBlocks::kFanOut;
   // An extent that is still being rebuilt is missing, never zeros.
   is_missing = is_hot || !store_.holds(extent_of(block));
   if (is_missing || (store_.stored(extent_of(block)) & mask_of(block)) == 0) co_return;
 
+  absl::InlinedVector<std::pair<Interval, std::byte*>, 2> wanted;
+  IntervalSet unread;
+  const bool is_cached = cached_.committed(block) != nullptr;
+  for (const Interval interval : bytes) {
+    std::byte* const place = std::exchange(into, into + interval.size());
+    if (!is_cached && lines_.read(block, interval, place)) continue;
+    wanted.emplace_back(interval, place);
+    unread.add(lines_.widened(interval));
+  }
+  if (wanted.empty()) co_return;
+
   Buffer buffer;
-  if (cached_.committed(block) == nullptr) buffer = co_await buffers_.acquire();
+  if (!is_cached) buffer = co_await buffers_.acquire();
   const std::byte* whole = cached_.committed(block);
   if (whole != nullptr) {
     cached_.keep_for_peers(block, {});
-  } else if (!is_paid_for) {
-    const Store::Read::Status status = co_await store_.read_part(block, bytes, buffer);
-    context_.counters.add(Counter::disk_reads);
-    is_missing = status != Store::Read::Status::data;
-    if (is_missing) co_return;
-    whole = buffer.data();
   } else {
-    const Store::Read read = co_await store_.read(block, Store::Version::committed, buffer);
-    context_.counters.add(Counter::disk_reads);
-    is_missing = read.status != Store::Read::Status::data;
+    const bool is_read = co_await read_from_disk(block, unread, buffer);
+    is_missing = !is_read;
     if (is_missing) co_return;
-    cached_.keep_for_peers(block, buffer);
     whole = buffer.data();
   }
-  for (const Interval interval : bytes) {
-    std::memcpy(into, whole + interval.begin, interval.size());
-    into += interval.size();
+  for (const auto& [interval, place] : wanted) {
+    std::memcpy(place, whole + interval.begin, interval.size());
   }
+}
+
+/// Only `bytes` of `into` are sure to be valid afterwards.
+Task<bool> PartServer::read_from_disk(BlockId block, const IntervalSet& bytes, Buffer into) {
+  context_.counters.add(Counter::disk_reads);
+  if (uint32_t& spent = requests_[block].spent_bytes; spent < store_.block_bytes()) {
+    spent += bytes_of_pages(bytes);
+    const Store::Read::Status status = co_await store_.read_part(block, bytes, into);
+    if (status != Store::Read::Status::data) co_return false;
+    for (const Interval interval : bytes) {
+      lines_.insert(block, interval, into.data() + interval.begin);
+    }
+    co_return true;
+  }
+  const Store::Read read = co_await store_.read(block, Store::Version::committed, into);
+  if (read.status == Store::Read::Status::data) cached_.keep_for_peers(block, into);
+  co_return read.status == Store::Read::Status::data;
 }
 
 }  // namespace epocharray

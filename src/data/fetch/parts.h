@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/run_list.h"
 #include "data/fetch/block_server.h"
+#include "data/fetch/line_cache.h"
 
 namespace epocharray {
 
@@ -92,7 +93,7 @@ class PartServer {
  public:
   /// `buffers` are the BlockServer's, and are used in the same way.
   PartServer(Context& context, Store& store, size_t cache_frames, BufferPool& buffers,
-             CachedBlocks& cached);
+             CachedBlocks& cached, LineCache& lines);
 
   Task<> answer(Incoming call);
 
@@ -104,11 +105,13 @@ class PartServer {
 
   Task<> read_part(BlockId block, IntervalSet bytes, bool is_checkout, std::byte* into,
                    char& is_missing);
+  Task<bool> read_from_disk(BlockId block, const IntervalSet& bytes, Buffer into);
 
   Context& context_;
   Store& store_;
   BufferPool& buffers_;
   CachedBlocks& cached_;
+  LineCache& lines_;
   RecentBlocks<Requests> requests_;
   size_t answering_ = 0;
   Signal answered_;

@@ -71,7 +71,6 @@ Task<std::vector<Segment>> Access::read(ArrayId array, std::vector<Range> ranges
   std::vector<Segment> segments = segments_of(shape, ranges);
   if (segments.size() == 1 &&
       scattered_.checkout_takes_part(segments[0].block, segments[0].bytes)) {
-    context_.counters.add(Counter::read_misses);
     segments[0].pinned = co_await scattered_.pin_part(segments[0].block, segments[0].bytes);
   } else if (segments.size() == 1) {
     read_ahead_if_missing(shape, segments[0].block);

@@ -43,13 +43,14 @@ void hand_out(std::span<const WantedBytes> segments, const std::byte* packed) {
 }  // namespace
 
 ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view,
-                               Cache& cache, PartPolicy& policy, uint32_t block_bytes,
-                               Scope::OnError on_error)
+                               Cache& cache, LineCache& lines, PartPolicy& policy,
+                               uint32_t block_bytes, Scope::OnError on_error)
     : context_(context),
       peers_(peers),
       fetcher_(fetcher),
       view_(view),
       cache_(cache),
+      lines_(lines),
       block_bytes_(block_bytes),
       policy_(policy),
       prefetched_(context, peers, policy, block_bytes, std::move(on_error)),
@@ -214,6 +215,7 @@ Task<> ScatteredReads::copy_parts(Batch batch) {
 
 bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
   if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block);
+  if (lines_.contains(block, bytes)) return view_.must_fetch_committed(block);
   return part_source(block, bytes.size()) != WorkerId::none &&
          policy_.checkout_takes_part(block, bytes.size());
 }
@@ -234,6 +236,8 @@ bool ScatteredReads::has_part(BlockId block, Interval bytes) const {
 
 Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
   std::shared_ptr<PrefetchedParts::Part> prefetched = prefetched_.take(block, bytes);
+  const bool is_hit = !prefetched && lines_.contains(block, bytes);
+  context_.counters.add(is_hit ? Counter::read_hits_on_loop : Counter::read_misses);
   Task<std::vector<std::byte>> fetch =
       prefetched ? await_part(std::move(prefetched), bytes) : fetch_part(block, bytes);
   const std::vector<std::byte> part = co_await fetch;
@@ -253,14 +257,19 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
 /// Returns an empty vector if the replica declines or is slow. The caller then fetches the whole
 /// block, and that fetch can turn to the other replica.
 Task<std::vector<std::byte>> ScatteredReads::fetch_part(BlockId block, Interval bytes) {
+  std::vector<std::byte> part(bytes.size());
+  if (lines_.read(block, bytes, part.data())) co_return part;
+  const Interval fetched = lines_.widened(bytes);
   PartsRequest request(fetcher_.nearest_replica(block), block_bytes_, true);
-  request.add(block, IntervalSet(bytes));
+  request.add(block, IntervalSet(fetched));
   TaskGroup sending(context_.loop);
   sending.spawn(request.send(context_, peers_));
   const bool is_in_time = co_await sending.wait_for(fetcher_.hedge_delay(block));
   if (!is_in_time) context_.counters.add(Counter::slow_parts);
   if (!is_in_time || request.bytes_of(0) == nullptr) co_return std::vector<std::byte>();
-  co_return std::vector(request.bytes_of(0), request.bytes_of(0) + bytes.size());
+  lines_.insert(block, fetched, request.bytes_of(0));
+  std::memcpy(part.data(), request.bytes_of(0) + (bytes.begin - fetched.begin), part.size());
+  co_return part;
 }
 
 /// Like `fetch_part`, for a part that was prefetched.

@@ -28,7 +28,8 @@ class ScatteredReads {
   static constexpr size_t kMaxSegments = 1 << 16;
 
   ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher, View& view, Cache& cache,
-                 PartPolicy& policy, uint32_t block_bytes, Scope::OnError on_error);
+                 LineCache& lines, PartPolicy& policy, uint32_t block_bytes,
+                 Scope::OnError on_error);
 
   /// Copies all of the segments. Those that come from one replica share requests, whatever their
   /// order in `wanted`.
@@ -73,6 +74,7 @@ class ScatteredReads {
   Fetcher& fetcher_;
   View& view_;
   Cache& cache_;
+  LineCache& lines_;
   const uint32_t block_bytes_;
   PartPolicy& policy_;
   PrefetchedParts prefetched_;

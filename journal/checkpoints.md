@@ -37,8 +37,7 @@ two copies, so on one disk it can't pass 0.23. With the stores in memory it stil
 
 ## Limits
 
-- An abort begins a checkpoint, or a restore, again. If machines fail more often than one takes, none ends; each interruption is reported as a failure.
-  Keeping the finished files of an interrupted attempt would mend that.
+- An abort began a checkpoint, or a restore, again. That is [mended](bugs/frequent-faults-starve-a-checkpoint.md).
 - An increment checks that the files which it shares exist, but does not read them. Only `verify` finds damage there before a restore does.
 
 ## A wrong guess

@@ -16,7 +16,7 @@ They were noted at 5cf8f16e, so later fixes may have closed some.
 | saved | Healing a block with deltas must fit in one epoch, and took 28 tries for 4 blocks. 40 MB of corruption in a derived array cost 21 rollbacks. | Seen |
 | saved | Under Slurm, a lost or sick host can make the racks "too uneven", which silently turns them off. `drop --lost` asks for no `--gone` for an unmounted disk, and takes a passing read error for corruption. A renamed host whose `worker-0` is empty leaves its other folders behind. | Read |
 | checkpoints | If the folder's sync fails after a manifest's rename, the next checkpoint of that epoch reports success without a sync. | Read |
-| checkpoints | A restore over an older store needs room for both. `epocharray checkpoint` on a host that is left out waits until it is back. | Read |
+| checkpoints | `epocharray checkpoint` on a host that is left out waits until it is back. | Read |
 | checkpoints | A search beside a stopped run is refused on new disks. `nbody` can't resume with 8 threads for 1. A full-size partial output outlived its run. | Seen once |
 | checkpoints | Slurm's SIGUSR1 may kill children that a worker started through `sh`. Slurm's node names are used as addresses, in spite of `NodeAddr`. | Read |
 | runs | A C++ program that is rebuilt under its launcher, and a named run that resumes with another variable, mix two computations. | Reproduced by hand |

@@ -57,17 +57,17 @@ checkpoint::Seams CheckpointLink::seams() {
           .unix_seconds = [] { return std::time(nullptr); },
           .folder_at = std::bind_front(&CheckpointLink::folder_at, this),
           .allocation = slurm_allocation(),
-          .lacks_room_beside_given_up = std::bind_front(&CheckpointLink::lacks_room, this),
+          .look_at_given_up = std::bind_front(&CheckpointLink::look_at_given_up, this),
           .free_given_up = std::bind_front(&CheckpointLink::free_given_up, this)};
 }
 
-Task<bool> CheckpointLink::lacks_room(uint64_t run) {
-  const auto lacks = std::make_shared<bool>();
-  Task<> looking = run_blocking([lacks, run, folder = settings_.data_folder] {
-    *lacks = lacks_room_beside_given_up(folder, run);
+Task<GivenUp> CheckpointLink::look_at_given_up(uint64_t run) {
+  const auto found = std::make_shared<GivenUp>();
+  Task<> looking = run_blocking([found, run, folder = settings_.data_folder] {
+    *found = epocharray::look_at_given_up(folder, run);
   });
   co_await looking;
-  co_return *lacks;
+  co_return *found;
 }
 
 Task<> CheckpointLink::free_given_up(uint64_t run) {

@@ -22,7 +22,7 @@ class CheckpointLink {
 
  private:
   std::unique_ptr<SharedFolder> folder_at(const std::string& path);
-  Task<bool> lacks_room(uint64_t run);
+  Task<GivenUp> look_at_given_up(uint64_t run);
   Task<> free_given_up(uint64_t run);
   Task<> run_blocking(std::function<void()> call);
 

@@ -162,15 +162,17 @@ std::vector<SetAsideFolder> find_given_up(const fs::path& data_folder, uint64_t 
   return found;
 }
 
-bool lacks_room_beside_given_up(const fs::path& data_folder, uint64_t run) {
+GivenUp look_at_given_up(const fs::path& data_folder, uint64_t run) {
   const std::vector<SetAsideFolder> found = find_given_up(data_folder, run);
-  if (found.empty()) return false;
+  if (found.empty()) return GivenUp::none;
   const uint64_t old_bytes = std::ranges::max(found, {}, &SetAsideFolder::bytes).bytes;
   const uint64_t bytes = allocated_bytes_in(data_folder);
   std::vector<fs::path> parts{data_folder.parent_path()};
   if (parts[0].filename().string().starts_with("machine-"))  // Pretend machines share a disk.
     parts = entries_of(parts[0].parent_path(), "machine-");
-  return lacking_bytes(data_folder, std::max(old_bytes * 3 / 2, 2 * bytes) - bytes, parts) > 0;
+  const uint64_t more_bytes = std::max(old_bytes * 3 / 2, 2 * bytes) - bytes;
+  return lacking_bytes(data_folder, more_bytes, parts) > 0 ? GivenUp::is_in_the_way
+                                                           : GivenUp::is_kept;
 }
 
 std::string why_no_room_to_refill(const fs::path& data_folder) {

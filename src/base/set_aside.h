@@ -39,9 +39,10 @@ void discard(const SetAsideFolder& folder);
 void mark_given_up(const std::filesystem::path& old_folder, uint64_t run);
 /// A worker's folders that are marked so.
 std::vector<SetAsideFolder> find_given_up(const std::filesystem::path& data_folder, uint64_t run);
-/// Whether it has some, and its disk is short of room beside them: if its new store can't grow to
-/// one and a half times their size, or can't be rewritten in one epoch.
-bool lacks_room_beside_given_up(const std::filesystem::path& data_folder, uint64_t run);
+/// They are in the way if the new store can't grow to one and a half times their size, or can't be
+/// rewritten in one epoch.
+enum class GivenUp { none, is_kept, is_in_the_way };
+GivenUp look_at_given_up(const std::filesystem::path& data_folder, uint64_t run);
 
 /// Why an empty worker must stay out of its job: a refill beside the folder that it has set aside
 /// would fill the disk, and so end the job on all hosts. Empty if it may join. A folder that is

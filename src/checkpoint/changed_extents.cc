@@ -37,13 +37,17 @@ void ChangedExtents::forget_arrays_not_in(const OwnershipMap& committed) {
   }
 }
 
+bool ChangedExtents::is_unchanged_since(Epoch ancestor, ExtentId extent) const {
+  const auto page = pages_.find(raw(extent) / kPageExtents);
+  const uint32_t last = page == pages_.end() ? 0 : page->second[raw(extent) % kPageExtents];
+  return raw(since_) + last <= raw(ancestor);
+}
+
 std::string ChangedExtents::unchanged_since(Epoch ancestor, const OwnershipMap& map) const {
   if (ancestor < since_) return "";
   RunWriter unchanged;
   map.scan([&](ExtentId extent, Placement) {
-    const auto page = pages_.find(raw(extent) / kPageExtents);
-    const uint32_t last = page == pages_.end() ? 0 : page->second[raw(extent) % kPageExtents];
-    if (raw(since_) + last <= raw(ancestor)) unchanged.add(raw(extent));
+    if (is_unchanged_since(ancestor, extent)) unchanged.add(raw(extent));
   });
   return unchanged.finish();
 }

@@ -19,6 +19,7 @@ class ChangedExtents {
   /// Call it before the commit is made, with the metadata of the commit before. The commit may yet
   /// be aborted, so its changes only add marks.
   void note(Epoch commit, const wire::Changes& changes, const Metadata& metadata);
+  bool is_unchanged_since(Epoch ancestor, ExtentId extent) const;
   /// A run list of the map's extents that are known to be as they were at `ancestor`.
   std::string unchanged_since(Epoch ancestor, const OwnershipMap& map) const;
 

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kPollPeriod = std::chrono::milliseconds(200);
 constexpr Duration kCheckReportPeriod = std::chrono::seconds(1);
+/// After so many aborts, the program waits for the checkpoint.
+constexpr uint32_t kInterruptionsToHold = 2;
 
 News news_of(const Part& plan, const Part& result, Duration took) {
   News news{.attempt = plan.attempt(),
@@ -51,10 +53,15 @@ Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
   layout_ = &layout;
   succeeded_run_ = succeeded_run;
   schedule_.tell_if_interrupted();
+  holds_commits_ = member_.is_root() && schedule_.interruptions() >= kInterruptionsToHold;
   Loop& loop = member_.context.loop;
   const Member::Decide decide = std::bind_front(&Checkpointer::decide, this);
   for (bool has_stopped = false; !has_stopped;) {
-    Task<Part> asking = member_.exchange(schedule_.wishes(), decide);
+    Part wishes = schedule_.wishes();
+    schedule_.own_files.offer(wishes);
+    wishes.set_interruptions(schedule_.interruptions());
+    if (wishes.interruptions() != 0) wishes.add_veterans(raw(member_.peers.self()));
+    Task<Part> asking = member_.exchange(wishes, decide);
     const Part plan = co_await asking;
     if (!plan.is_due()) continue;
     const Time began = loop.now();
@@ -65,8 +72,9 @@ Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
       while (raw(epoch()) < plan.epoch()) co_await changed_.wait();
       co_await wait_for_repairs();
       result = co_await write(plan);
-      if (result.is_due()) continue;
     }
+    schedule_.own_files.clear();
+    if (plan.has_name() && result.is_due()) continue;
     if (result.error().empty()) {
       const Part verdict = co_await check_shared_files(plan);
       if (verdict.is_due()) continue;
@@ -84,20 +92,16 @@ Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
 Task<Part> Checkpointer::write(const Part& plan) {
   EA_CHECK(raw(epoch()) == plan.epoch());
   std::set<ExtentId> unreadable;
-  std::vector<ExtentId> share = own_share(plan, unreadable);
-  std::optional<PartWriter> writer;
-  if (!share.empty()) writer.emplace(member_.context, member_.state.store(), std::move(share));
+  schedule_.own_files.follow(plan, member_.state.store(), own_share(plan, unreadable),
+                             member_.peers.roster().rank_of(member_.peers.self()));
   Part mine;
   mine.set_stops(plan.stops());
-  Task<Part> frozen = member_.exchange(mine, std::bind_front(&Checkpointer::note_all_frozen, this));
+  const Member::Decide begin = [&](Part& all) { return note_all_frozen(plan, all); };
+  Task<Part> frozen = member_.exchange(mine, begin);
   const Part begun = co_await frozen;
   if (!begun.error().empty()) co_return begun;
 
-  if (writer) {
-    co_await noting_error(write_file(*writer, plan.name(), mine), mine);
-    unreadable.insert(writer->corrupt().begin(), writer->corrupt().end());
-    writer.reset();
-  }
+  co_await schedule_.own_files.finish(*folder_, mine, unreadable);
   // The abort makes such an extent lost. The next try records that, and a resume remakes it.
   if (std::ranges::any_of(unreadable, std::bind_front(&Layout::is_derived, layout_))) {
     throw EpochAborted("a checkpoint has found a corrupt derived block, which must be remade");
@@ -109,25 +113,22 @@ Task<Part> Checkpointer::write(const Part& plan) {
   co_return co_await written;
 }
 
+/// An owner that has been restarted during this checkpoint may be so again, so its backups write.
 std::vector<ExtentId> Checkpointer::own_share(const Part& plan, std::set<ExtentId>& missing) const {
   std::vector<ExtentId> share;
-  RunReader shared(plan.shared());
+  const std::set<uint32_t> veterans(plan.veterans().begin(), plan.veterans().end());
   RunReader from_backups(plan.from_backups());
-  member_.state.metadata().map().scan([&](ExtentId extent, Placement) {
+  for_each_in(plan.to_write(), [&](uint64_t number, uint32_t) {
+    const ExtentId extent{number};
     const auto [owner, backup] = layout_->at(extent);
-    const bool is_from_backup = backup != WorkerId::none && from_backups.contains(raw(extent));
-    const WorkerId writer = is_from_backup ? backup : owner;
-    if (writer != member_.peers.self() || shared.contains(raw(extent))) return;
+    const bool spares_owner = !veterans.contains(raw(owner)) && veterans.contains(raw(backup));
+    const bool is_from_backup =
+        backup != WorkerId::none && from_backups.contains(number) != spares_owner;
+    if ((is_from_backup ? backup : owner) != member_.peers.self()) return;
     if (member_.state.store().holds(extent)) return share.push_back(extent);
     missing.insert(extent);
   });
   return share;
-}
-
-Task<> Checkpointer::write_file(PartWriter& writer, FileName name, Part& mine) {
-  name.set_part(member_.peers.roster().rank_of(member_.peers.self()));
-  const DataFile file = co_await writer.write(*folder_, name);
-  *mine.add_files() = file;
 }
 
 Task<Part> Checkpointer::check_shared_files(const Part& plan) {
@@ -193,7 +194,7 @@ Task<> Checkpointer::decide(Part& wishes) {
     wishes.set_is_last(true);
     wishes.set_stops(schedule_.has_stopped());  // A job that has come so far is left to finish.
   }
-  if (!wishes.is_due()) co_return;
+  if (!wishes.is_due()) co_return let_commits_go_on();
   attempt_ = member_.context.loop.random();
   wishes.set_attempt(attempt_);
   name_last_commit(member_.state, wishes);
@@ -201,17 +202,62 @@ Task<> Checkpointer::decide(Part& wishes) {
 }
 
 Task<> Checkpointer::make_plan(Part& plan) {
+  draft_ = {};
   const SeriesEnd end = co_await read_end(*folder_);
-  std::optional<Manifest> base = co_await prepare_folder(end);
+  std::optional<Manifest> base = co_await prepare_folder(end, *plan.mutable_kept_files());
   holds_commits_ = true;
   while (is_committing_) co_await changed_.wait();
-  begin_manifest(plan, end.next_sequence);
-  if (plan.finished_run() != 0) {
-    // The program has yet to succeed after this end of its run.
-    const std::vector<std::string> mark{success_mark_name(plan.finished_run())};
-    Task<> removing = folder_->remove(mark);
-    co_await removing;
+  if (!schedule_.changed) schedule_.changed.emplace(epoch());
+  if (!go_on_with_unfinished(plan, end.next_sequence)) {
+    begin_manifest(plan, end.next_sequence);
+    if (plan.finished_run() != 0) {
+      // The program has yet to succeed after this end of its run.
+      const std::vector<std::string> mark{success_mark_name(plan.finished_run())};
+      Task<> removing = folder_->remove(mark);
+      co_await removing;
+    }
+    if (!plan_last_commit(plan, end, std::move(base))) co_return;
   }
+  plan.set_epoch_of_files(manifest_.commit().epoch());
+  holds_until_published_ =
+      plan.interruptions() >= kInterruptionsToHold && plan.epoch_of_files() == plan.epoch();
+  plan.set_from_backups(from_backups_);
+  plan.mutable_name()->set_sequence(manifest_.sequence());
+  plan.mutable_name()->set_attempt(attempt_);
+}
+
+bool Checkpointer::go_on_with_unfinished(Part& plan, uint64_t sequence) {
+  const std::optional<Part>& first = schedule_.unfinished;
+  const auto is_of_first = [&](uint64_t request) {
+    return std::ranges::count(first->requests(), request) != 0;
+  };
+  // A request that has come since is for a later commit.
+  if (!first || manifest_.sequence() != sequence || plan.stops() || plan.is_last() ||
+      manifest_.head() != member_.ledger.record().head() ||
+      !std::ranges::all_of(plan.requests(), is_of_first)) {
+    return false;
+  }
+  const uint64_t of_files = manifest_.commit().epoch();
+  Salvage salvage(first->to_write(), plan.kept_files(),
+                  [of_files](uint64_t epoch, ExtentId) { return epoch == of_files; });
+  bool is_rest_there = true;
+  for_each_in(salvage.to_write, [&](uint64_t number, uint32_t) {
+    const ExtentId extent{number};
+    is_rest_there &= member_.state.metadata().map().at(extent) && layout_->at(extent) &&
+                     is_unchanged_since(of_files, extent);
+  });
+  if (!is_rest_there) return false;
+  plan.set_epoch(raw(epoch()));
+  plan.set_shown_epoch(shown_epoch(manifest_));
+  *plan.mutable_files_to_check() = first->files_to_check();
+  *plan.mutable_kept_files() = std::move(salvage.taken);
+  plan.set_to_write(std::move(salvage.to_write));
+  return true;
+}
+
+bool Checkpointer::plan_last_commit(Part& plan, const SeriesEnd& end,
+                                    std::optional<Manifest> base) {
+  const Metadata& metadata = member_.state.metadata();
   if (base) {
     const bool needs_check = !has_just_checked_ && !schedule_.has_stopped();
     const bool is_same = base->commit().epoch() == plan.epoch() &&
@@ -220,10 +266,8 @@ Task<> Checkpointer::make_plan(Part& plan) {
                          (!plan.is_kept() || base->run() == 0);
     if (is_same) {
       if (needs_check) *plan.mutable_files_to_check() = base->files();
-      co_return;
+      return false;
     }
-    const Metadata& metadata = member_.state.metadata();
-    if (!schedule_.changed) schedule_.changed.emplace(epoch());
     // An extent that counts as lost must not come back with an older file.
     if (layout_->lost() != metadata.derived().lost()) base->clear_files();
     share_files(*base,
@@ -231,19 +275,43 @@ Task<> Checkpointer::make_plan(Part& plan) {
                 manifest_);
     if (needs_check) *plan.mutable_files_to_check() = manifest_.files();
   }
-  plan.set_shared(extents_of(manifest_));
-  plan.set_from_backups(from_backups_);
-  plan.mutable_name()->set_sequence(manifest_.sequence());
-  plan.mutable_name()->set_attempt(attempt_);
+  const std::string shared_list = extents_of(manifest_);
+  RunReader shared(shared_list);
+  RunWriter needed;
+  metadata.map().scan([&](ExtentId extent, Placement) {
+    if (!shared.contains(raw(extent)) && layout_->at(extent)) needed.add(raw(extent));
+  });
+  plan.set_to_write(needed.finish());
+  if (!plan.stops() && !plan.is_last()) schedule_.unfinished = plan;
+  Salvage salvage(plan.to_write(), plan.kept_files(),
+                  std::bind_front(&Checkpointer::is_unchanged_since, this));
+  *plan.mutable_kept_files() = std::move(salvage.taken);
+  plan.set_to_write(std::move(salvage.to_write));
+  return true;
 }
 
-Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end) {
+/// The marks of an aborted commit say nothing of the last one.
+bool Checkpointer::is_unchanged_since(uint64_t ancestor, ExtentId extent) const {
+  return ancestor == raw(epoch()) || schedule_.changed->is_unchanged_since(Epoch{ancestor}, extent);
+}
+
+Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end,
+                                                           KeptFiles& offered) {
   const std::optional<Manifest>& last = end.last_sound;
   const Manifest store = member_.last_commit();
   if (last && !descends_from(store, *last)) throw UsageError(why_diverged(*folder_, *last, store));
   if (!schedule_.has_stopped()) co_await check_holds_head(member_);
   if (!end.damage.empty()) member_.context.log(LogLevel::warning, end.damage);
-  co_await tidy(remove_unpublished(*folder_, end.next_sequence));
+  const auto is_of_other = [&](const KeptFile& each) {
+    return each.file().name().sequence() != end.next_sequence;
+  };
+  offered.erase(std::remove_if(offered.begin(), offered.end(), is_of_other), offered.end());
+  if (offered.empty()) {
+    co_await tidy(remove_unpublished(*folder_, end.next_sequence));
+  } else {
+    co_await begin_draft(end.next_sequence);
+    co_await drop_ended(*folder_, offered);
+  }
   // The last writer may have got no further than to name its manifest. This makes that durable.
   Task<> syncing = folder_->remove({});
   co_await syncing;
@@ -257,10 +325,13 @@ Task<std::optional<Manifest>> Checkpointer::prepare_folder(const SeriesEnd& end)
 
 void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   EA_CHECK(member_.state.is_confirmed());
+  schedule_.unfinished.reset();
   name_last_commit(member_.state, plan);
   if (!layout_->unavailable().empty()) throw DataUnavailable("some records have no copy");
   const Metadata& metadata = member_.state.metadata();
-  Metadata portable(metadata.block_bytes(), portable_metadata(metadata));
+  const std::string snapshot = metadata.snapshot();
+  const SplitSnapshot split(snapshot);
+  Metadata portable(metadata.block_bytes(), split.rest);
   portable.note_lost(layout_->lost());
   if (is_last_ && ended_run_ == metadata.run().id() &&
       member_.context.settings.start != Start::visit) {
@@ -269,7 +340,7 @@ void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   }
   portable.set_run_succeeded(metadata.run().id() == succeeded_run_);
   manifest_ = member_.last_commit();
-  manifest_.set_metadata(portable_metadata(portable));
+  manifest_.set_metadata(with_saved_phases(portable_metadata(portable), split.saved_phases));
   manifest_.set_sequence(sequence);
   manifest_.set_may_be_shared(true);
   put_under_head(manifest_, member_.ledger.record().head());
@@ -277,13 +348,17 @@ void Checkpointer::begin_manifest(Part& plan, uint64_t sequence) {
   manifest_.set_unix_seconds(schedule_.seams().unix_seconds());
 }
 
-Task<> Checkpointer::note_all_frozen(Part& all) {
-  if (!all.stops() && !member_.context.settings.checkpoint.blocks_commits) let_commits_go_on();
-  co_await noting_error(begin_draft(), all);
+Task<> Checkpointer::note_all_frozen(const Part& plan, Part& all) {
+  const bool holds = holds_until_published_ || member_.context.settings.checkpoint.blocks_commits;
+  if (!all.stops() && !holds) let_commits_go_on();
+  if (!draft_.file) co_return co_await noting_error(begin_draft(manifest_.sequence()), all);
+  std::set<std::string> taken;
+  for (const KeptFile& each : plan.kept_files()) taken.insert(data_file_name(each.file().name()));
+  co_await tidy(remove_other_attempts(*folder_, plan.name(), std::move(taken)));
 }
 
-Task<> Checkpointer::begin_draft() {
-  draft_ = co_await begin_attempt(*folder_, manifest_.sequence(), attempt_);
+Task<> Checkpointer::begin_draft(uint64_t sequence) {
+  draft_ = co_await begin_attempt(*folder_, sequence, attempt_);
 }
 
 /// Sets `is_due` if the checkpoint is to be tried again at once.
@@ -296,9 +371,17 @@ Task<> Checkpointer::conclude(Part& all) {
         std::exchange(from_backups_, merge_runs(from_backups_, all.unreadable()));
     all.set_is_due(from_backups_ != before);
   }
-  manifest_.mutable_files()->MergeFrom(all.files());
-  if (all.error().empty()) co_await noting_error(publish(*folder_, manifest_, draft_), all);
+  {
+    const Finally leave_only_shared([this, shared = manifest_.files_size()] {
+      manifest_.mutable_files()->DeleteSubrange(shared, manifest_.files_size() - shared);
+    });
+    manifest_.mutable_files()->MergeFrom(all.files());
+    if (all.error().empty()) co_await noting_error(publish(*folder_, manifest_, draft_), all);
+  }
   draft_ = {};
+  schedule_.unfinished.reset();
+  manifest_.clear_metadata();
+  manifest_.mutable_metadata()->shrink_to_fit();
   if (all.error().empty()) co_return schedule_.damaged_files.clear();
   co_await tidy(remove_unpublished(*folder_, manifest_.sequence(), attempt_));
 }

@@ -3,13 +3,12 @@
 
 #include "checkpoint/format/series.h"
 #include "checkpoint/member.h"
-#include "checkpoint/part_writer.h"
+#include "checkpoint/salvage.h"
 #include "cluster/ownership/layout.h"
 
 namespace epocharray::checkpoint {
 
-/// Lives for one generation. An abort ends the checkpoint that is under way, and the next
-/// generation begins it again. A checkpoint takes these rounds:
+/// Lives for one generation. A try at a checkpoint takes these rounds:
 ///
 /// 1. The workers say whether they want one. If so, the root holds back its next commit, and plans
 ///    a checkpoint of the last, which is confirmed.
@@ -19,7 +18,10 @@ namespace epocharray::checkpoint {
 ///    sound, the root prunes, and closes the head if the job ends here. If not, another checkpoint
 ///    follows at once, without the damaged ones.
 ///
-/// An error of the folder fails only the checkpoint.
+/// An error of the folder fails only the checkpoint. An abort ends the try, but not the writing of
+/// its files. The next try finishes the same checkpoint if what is missing has not changed since.
+/// Otherwise it takes one of the last commit, with the files that still fit. After two aborts no
+/// commit passes until it is published, so that all files fit from then on.
 class Checkpointer {
  public:
   explicit Checkpointer(Member& member);
@@ -37,7 +39,6 @@ class Checkpointer {
  private:
   Task<Part> write(const Part& plan);
   std::vector<ExtentId> own_share(const Part& plan, std::set<ExtentId>& missing) const;
-  Task<> write_file(PartWriter& writer, FileName name, Part& mine);
   /// Sets `is_due` if another checkpoint is to follow at once, in place of the news of this one.
   Task<Part> check_shared_files(const Part& plan);
   Task<> noting_error(Task<> step, Part& part) const;
@@ -46,11 +47,15 @@ class Checkpointer {
   // The root's steps.
   Task<> decide(Part& wishes);
   Task<> make_plan(Part& plan);
+  bool go_on_with_unfinished(Part& plan, uint64_t sequence);
+  /// False if the folder has the last commit already.
+  bool plan_last_commit(Part& plan, const SeriesEnd& end, std::optional<Manifest> base);
+  bool is_unchanged_since(uint64_t ancestor, ExtentId extent) const;
   /// The checkpoint whose files may be shared, with only those.
-  Task<std::optional<Manifest>> prepare_folder(const SeriesEnd& end);
+  Task<std::optional<Manifest>> prepare_folder(const SeriesEnd& end, KeptFiles& offered);
   void begin_manifest(Part& plan, uint64_t sequence);
-  Task<> note_all_frozen(Part& all);
-  Task<> begin_draft();
+  Task<> note_all_frozen(const Part& plan, Part& all);
+  Task<> begin_draft(uint64_t sequence);
   Task<> conclude(Part& all);
   Task<> judge_check(const Part& plan, Part& all);
   Task<> prune_for(uint64_t run);
@@ -73,7 +78,8 @@ class Checkpointer {
   std::optional<uint64_t> ended_run_;  // Until its checkpoint has been tried.
   bool is_last_ = false;
   Signal has_ended_;
-  Manifest manifest_;
+  bool holds_until_published_ = false;
+  Manifest& manifest_ = schedule_.manifest;
   uint64_t attempt_ = 0;
   Draft draft_;
   std::string from_backups_;

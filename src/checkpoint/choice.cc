@@ -240,10 +240,18 @@ Task<> check_source_is_unchanged(const Settings& settings, const Seams& seams,
       from, shown_epoch(source), epoch, seams.folder != nullptr ? " and --checkpoint" : ""));
 }
 
+std::string take_saved_phases(Manifest& manifest) {
+  const std::string whole = std::move(*manifest.mutable_metadata());
+  const SplitSnapshot split(whole);
+  manifest.set_metadata(split.rest);
+  return std::string(split.saved_phases);
+}
+
 /// For a store that is behind the last checkpoint of --checkpoint.
 Task<Part> restore_last(Context& context, const Seams& seams, const Head& head, Manifest last,
                         const Manifest& store, const Metadata& metadata) {
   const Settings& settings = context.settings;
+  std::string saved_phases = take_saved_phases(last);
   const Metadata saved(last.block_bytes(), last.metadata());
   co_await check_source_is_unchanged(settings, seams, last, saved, metadata.ledger().run());
   co_await heed_success_mark(*seams.folder, last);
@@ -257,7 +265,9 @@ Task<Part> restore_last(Context& context, const Seams& seams, const Head& head, 
   }
   check_may_take_over(settings, seams, head, store, /*is_outdated=*/false);
   if (has_begun_anew(head, last)) check_does_not_resume(settings, run_of(last));
-  co_return plan_restore(context, *seams.folder, std::move(last), false, metadata);
+  Part plan = plan_restore(context, *seams.folder, std::move(last), false, metadata);
+  plan.set_saved_phases(std::move(saved_phases));
+  co_return plan;
 }
 
 Task<Part> restore_source(Context& context, const Seams& seams, bool has_begun_anew,
@@ -267,9 +277,12 @@ Task<Part> restore_source(Context& context, const Seams& seams, bool has_begun_a
   Manifest source = co_await find_manifest(*seams.source, location.epoch, location.sequence);
   if (location.epoch && !location.sequence && (goes_on(settings) || settings.start == Start::visit))
     co_await check_names_one_run(*seams.source, source);
+  std::string saved_phases = take_saved_phases(source);
   co_await heed_success_mark(*seams.source, source);
   if (has_begun_anew) check_does_not_resume(settings, run_of(source));
-  co_return plan_restore(context, *seams.source, std::move(source), true, metadata);
+  Part plan = plan_restore(context, *seams.source, std::move(source), true, metadata);
+  plan.set_saved_phases(std::move(saved_phases));
+  co_return plan;
 }
 
 }  // namespace
@@ -294,7 +307,8 @@ Task<Part> choose_start(Context& context, const Seams& seams, const Head& head,
       throw UsageError(why_diverged(*seams.folder, *last, store));
     check_is_own_folder(settings, *seams.folder, head, *last,
                         is_behind ? wire::Run() : metadata.run());
-    if (is_behind) co_return co_await restore_last(context, seams, head, *last, store, metadata);
+    if (is_behind)
+      co_return co_await restore_last(context, seams, head, std::move(*last), store, metadata);
     // A visit may have restored it.
     const wire::Run run = run_of(*last);
     if (has_begun_anew(head, last) && run.id() == own_run && run.state() == wire::Run::FINISHED)

@@ -121,10 +121,10 @@ Task<> wait_for_launcher(Member& member) {
 }
 
 Task<> make_room_to_restore(Member& member, const Manifest& checkpoint) {
-  if (!member.context.settings.checkpoint.may_go_back) co_return;
   const Seams& seams = member.schedule.seams();
   const uint64_t run = run_of(checkpoint).id();
-  const bool lacks_room = co_await seams.lacks_room_beside_given_up(run);
+  const GivenUp given_up = co_await seams.look_at_given_up(run);
+  const bool lacks_room = given_up == GivenUp::is_in_the_way;
   Part mine;
   mine.set_is_due(lacks_room);
   const Part all = co_await member.meet(mine);
@@ -139,7 +139,7 @@ Task<> make_room_to_restore(Member& member, const Manifest& checkpoint) {
   found = co_await member.meet(found);
   if (!found.damaged_files().empty()) {
     throw DataUnavailable(
-        fmt::format("{} of the checkpoint {}@{} is damaged. The store that was given up is kept",
+        fmt::format("{} of the checkpoint {}@{} is damaged. The old store is kept",
                     found.damaged_files(0), seams.folder->path(), shown_epoch(checkpoint)));
   }
   if (lacks_room) co_await seams.free_given_up(run);
@@ -150,11 +150,12 @@ Task<> make_room_to_restore(Member& member, const Manifest& checkpoint) {
 Task<> keep_making_room(Member& member) {
   const Seams& seams = member.schedule.seams();
   const Metadata& metadata = member.state.metadata();
-  if (!member.context.settings.checkpoint.may_go_back || metadata.origin().epoch() == 0) co_return;
+  if (seams.folder == nullptr || metadata.origin().epoch() == 0) co_return;
   for (const uint64_t run = metadata.run().id();;) {
     try {
-      const bool lacks_room = co_await seams.lacks_room_beside_given_up(run);
-      if (lacks_room) co_await seams.free_given_up(run);
+      const GivenUp given_up = co_await seams.look_at_given_up(run);
+      if (given_up == GivenUp::none) co_return;
+      if (given_up == GivenUp::is_in_the_way) co_await seams.free_given_up(run);
     } catch (const std::system_error&) {
       // The next look tries again.
     }

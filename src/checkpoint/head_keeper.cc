@@ -99,6 +99,23 @@ Task<Part> HeadKeeper::take(const wire::LedgerRecord& record) {
   co_return plan;
 }
 
+Task<std::string> HeadKeeper::share_saved_phases() {
+  constexpr size_t kPieceBytes = 4 << 20;
+  size_t shared_bytes = 0;
+  const Member::Decide cut = [&](Part& all) -> Task<> {
+    all.set_saved_phases(saved_phases_.substr(shared_bytes, kPieceBytes));
+    co_return;
+  };
+  for (bool is_whole = false; !is_whole;) {
+    Task<Part> exchanging = member_.exchange({}, cut);
+    const Part piece = co_await exchanging;
+    if (!member_.is_root()) saved_phases_ += piece.saved_phases();
+    shared_bytes += piece.saved_phases().size();
+    is_whole = piece.saved_phases().size() < kPieceBytes;
+  }
+  co_return std::move(saved_phases_);
+}
+
 Task<> HeadKeeper::consult(Part& plan) {
   if (plan.stops()) co_return;
   claims_.clear();
@@ -138,6 +155,7 @@ Task<> HeadKeeper::choose(const Head& head, Part& plan) {
   }
   plan = co_await choose_start(member_.context, schedule.seams(), head, store,
                                member_.state.metadata());
+  saved_phases_ = std::exchange(*plan.mutable_saved_phases(), {});
 }
 
 /// For a job whose --checkpoint, if it has one, is not the folder that the store has recorded.

@@ -17,8 +17,11 @@ class HeadKeeper {
  public:
   explicit HeadKeeper(Member& member) : member_(member) {}
 
-  /// Every member calls this before its first attempt. Returns the plan of `choose_start`.
+  /// Every member calls this before its first attempt. Returns the plan of `choose_start`,
+  /// without its saved phases.
   Task<Part> take(const wire::LedgerRecord& record);
+  /// Collective. Returns those.
+  Task<std::string> share_saved_phases();
 
  private:
   /// A head that the job means to add.
@@ -41,6 +44,7 @@ class HeadKeeper {
   /// That in --checkpoint comes last.
   std::vector<Claim> claims_;
   std::string folder_to_record_;
+  std::string saved_phases_;
 };
 
 /// For the root, before a checkpoint: returns the head that the job holds in its --checkpoint, and

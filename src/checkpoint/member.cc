@@ -18,6 +18,11 @@ void merge(Part& into, const Part& other) {
   }
   if (into.error().empty()) into.set_error(other.error());
   into.mutable_files()->MergeFrom(other.files());
+  into.mutable_kept_files()->MergeFrom(other.kept_files());
+  into.set_interruptions(std::max(into.interruptions(), other.interruptions()));
+  into.mutable_veterans()->MergeFrom(other.veterans());
+  into.mutable_tokens()->MergeFrom(other.tokens());
+  into.set_staged(merge_runs(into.staged(), other.staged()));
   into.set_unreadable(merge_runs(into.unreadable(), other.unreadable()));
 }
 

@@ -31,11 +31,16 @@ WorkerId assign_copy(Room& room, const Roster& roster, const Tally& tally, uint6
 }
 
 /// Each worker owns one stretch of each array, since neighbouring records tend to be used together.
-OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies, Room room) {
+/// The extents of `map` are staged already, and stay where they are. All workers share the
+/// rest, since one that had to make up for a whole share would take as long as the first try.
+OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copies, Room room,
+                   OwnershipMap map) {
   const Metadata metadata(manifest.block_bytes(), manifest.metadata());
   const std::string extents = extents_of(manifest);
   std::map<ArrayId, uint64_t> counts;
-  for_each_in(extents, [&](uint64_t extent, uint32_t) { ++counts[array_of(ExtentId{extent})]; });
+  for_each_in(extents, [&](uint64_t extent, uint32_t) {
+    if (!map.at(ExtentId{extent})) ++counts[array_of(ExtentId{extent})];
+  });
   uint64_t file_bytes = 0, file_extents = 0;
   for (const DataFile& file : manifest.files()) {
     file_bytes += file.bytes();
@@ -44,10 +49,14 @@ OwnershipMap place(const Manifest& manifest, const Roster& roster, uint32_t copi
   room.expect_extents_like(file_bytes, file_extents);
   const uint64_t workers = roster.stayers();
   std::vector<std::vector<WorkerId>> partners(workers);
+  map.scan([&](ExtentId, Placement staged) {
+    room.assign_copy(staged.owner);
+    if (staged.backup != WorkerId::none) room.assign_copy(staged.backup);
+  });
   std::map<ArrayId, uint64_t> placed;
   uint64_t dealt = 0;
-  OwnershipMap map;
   for_each_in(extents, [&](uint64_t extent, uint32_t) {
+    if (map.at(ExtentId{extent})) return;
     const ArrayId array = array_of(ExtentId{extent});
     const uint64_t rank =
         counts[array] < workers ? dealt++ % workers : placed[array]++ * workers / counts[array];
@@ -83,24 +92,25 @@ void commit_in_ledger(wire::LedgerRecord& record, const Part& plan, uint64_t map
 Task<> Restorer::restore_if_needed(const wire::LedgerRecord& record, const Room& room,
                                    const Commit& commit) {
   const Part plan = co_await heads_.take(record);
-  if (!plan.has_manifest()) co_return;
+  if (!plan.has_manifest()) co_return member_.state.drop_staged();
 
   if (!plan.is_from_source())
     co_await unavailable_on_error(make_room_to_restore(member_, plan.manifest()));
   member_.schedule.restoring = Epoch{plan.manifest().commit().epoch()};
   member_.schedule.changed.reset();
-  map_ = place(plan.manifest(), member_.peers.roster(), record.copies(), room);
-  co_await unavailable_on_error(copy_owned(plan));
-  Task<Part> staged = member_.meet();
-  co_await staged;
-  co_await prepare(plan);
+  const OwnershipMap kept =
+      co_await member_.schedule.staging.take_stock(member_, plan.manifest(), record.copies());
+  map_ = place(plan.manifest(), member_.peers.roster(), record.copies(), room, kept);
+  co_await unavailable_on_error(copy_owned(plan, kept));
+  std::string saved_phases = co_await heads_.share_saved_phases();  // All have staged by then.
+  co_await prepare(plan, std::move(saved_phases));
   Task<Part> committing = member_.exchange({}, [&](Part&) {
     return commit([&](wire::LedgerRecord& next) { commit_in_ledger(next, plan, map_.digest()); });
   });
   co_await committing;
 }
 
-Task<> Restorer::copy_owned(const Part& plan) {
+Task<> Restorer::copy_owned(const Part& plan, const OwnershipMap& kept) {
   const Manifest& manifest = plan.manifest();
   const Seams& seams = member_.schedule.seams();
   SharedFolder* const folder = plan.is_from_source() ? seams.source : seams.folder;
@@ -108,24 +118,27 @@ Task<> Restorer::copy_owned(const Part& plan) {
   std::map<int, std::vector<ExtentId>> by_file;
   for_each_in(extents_of(manifest), [&](uint64_t number, uint32_t file) {
     const ExtentId extent{number};
-    if (map_.at(extent).owner == member_.peers.self()) by_file[int(file)].push_back(extent);
+    if (map_.at(extent).owner == member_.peers.self() && !kept.at(extent))
+      by_file[int(file)].push_back(extent);
   });
   const uint32_t block_bytes = manifest.block_bytes();
   buffers_.emplace(member_.context.loop, std::clamp<size_t>(2 * kReadBytes / block_bytes, 1, 64),
                    block_bytes);
+  TaskGroup copies(member_.context.loop);
   for (const auto& [index, extents] : by_file) {
-    const DataFileReader file =
+    DataFileReader opened =
         co_await DataFileReader::open(*folder, manifest.files(index), block_bytes);
-    TaskGroup copies(member_.context.loop);
+    const auto file = std::make_shared<const DataFileReader>(std::move(opened));
     for (const ExtentId extent : extents) {
       copies.spawn(copy_extent(file, extent));
       co_await copies.wait(kParallelExtents - 1);
     }
-    co_await copies.wait();
   }
+  co_await copies.wait();
 }
 
-Task<> Restorer::copy_extent(const DataFileReader& file, ExtentId extent) {
+Task<> Restorer::copy_extent(std::shared_ptr<const DataFileReader> reader, ExtentId extent) {
+  const DataFileReader& file = *reader;
   const ExtentPlaces places = co_await file.locate(extent);
   const size_t block_bytes = buffers_->buffer_bytes();
   const size_t step = std::clamp<size_t>(kReadBytes / block_bytes, 1, kExtentBlocks);
@@ -148,6 +161,7 @@ Task<> Restorer::copy_extent(const DataFileReader& file, ExtentId extent) {
     }
     co_await copies.wait();
   }
+  member_.schedule.staging.note_copied(extent, map_.at(extent).backup);
 }
 
 Task<> Restorer::copy_block(BlockId block, Payload encoded) {
@@ -176,7 +190,7 @@ Task<> Restorer::stage(Incoming call) {
   call.reply();
 }
 
-Task<> Restorer::prepare(const Part& plan) {
+Task<> Restorer::prepare(const Part& plan, std::string saved_phases) {
   const Manifest& manifest = plan.manifest();
   Store& store = member_.state.store();
   const WorkerId self = member_.peers.self();
@@ -195,7 +209,8 @@ Task<> Restorer::prepare(const Part& plan) {
   snapshot.set_map(map_.encode());
   snapshot.mutable_ledger()->set_run(plan.resumes() ? snapshot.run() : 0);
   wire::Delta delta;
-  delta.set_restored(snapshot.SerializeAsString());
+  delta.set_restored(with_saved_phases(snapshot.SerializeAsString(), saved_phases));
+  saved_phases = std::string();
   const Stamp commit{member_.peers.stamp().generation, Epoch{manifest.commit().epoch()}};
   return member_.state.prepare(commit, std::move(delta), std::move(gained), std::move(dropped));
 }

@@ -9,8 +9,9 @@
 namespace epocharray::checkpoint {
 
 /// A restore is one commit, which replaces all that the store has, and takes it straight to the
-/// checkpoint's epoch. So an interrupted restore leaves the store as it was. Each owner reads its
-/// extents from the folder, and sends them on to their backups.
+/// checkpoint's epoch. So an interrupted restore leaves the store as it was, though the next try
+/// uses what it has staged. Each owner reads its extents from the folder, and sends them on to
+/// their backups.
 class Restorer {
  public:
   /// As CommitPoint::commit_restore.
@@ -26,10 +27,10 @@ class Restorer {
   Task<> stage(Incoming call);
 
  private:
-  Task<> copy_owned(const Part& plan);
-  Task<> copy_extent(const DataFileReader& file, ExtentId extent);
+  Task<> copy_owned(const Part& plan, const OwnershipMap& kept);
+  Task<> copy_extent(std::shared_ptr<const DataFileReader> reader, ExtentId extent);
   Task<> copy_block(BlockId block, Payload encoded);
-  Task<> prepare(const Part& plan);
+  Task<> prepare(const Part& plan, std::string saved_phases);
 
   Member& member_;
   HeadKeeper heads_{member_};

@@ -9,7 +9,8 @@ constexpr Duration kLongestRetryDelay = std::chrono::minutes(1);
 }  // namespace
 
 Schedule::Schedule(Context& context, Seams seams)
-    : context_(context),
+    : own_files(context),
+      context_(context),
       seams_(std::move(seams)),
       due_(context.loop.now() + context.settings.checkpoint.interval) {}
 
@@ -32,17 +33,19 @@ Part Schedule::wishes() const {
 void Schedule::note_begun(const Part& plan) {
   // Its id differs from the attempt's, whose real end other workers may have told of.
   if_interrupted_ = {~plan.attempt(), plan.shown_epoch(),
-                     "an abort interrupted it, so it begins again"};
+                     "an abort interrupted it, so it is tried again with the files that still fit"};
 }
 
 void Schedule::tell_if_interrupted() {
   if (!if_interrupted_) return;
   seams_.tell(*std::exchange(if_interrupted_, std::nullopt));
   due_ = context_.loop.now();
+  ++interruptions_;
 }
 
 void Schedule::hear(const News& news) {
   if_interrupted_.reset();
+  interruptions_ = 0;
   const Duration interval = context_.settings.checkpoint.interval;
   due_ = context_.loop.now() +
          (news.error.empty() ? interval : std::min(interval, kLongestRetryDelay));

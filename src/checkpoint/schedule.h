@@ -4,9 +4,11 @@
 #include <deque>
 #include <set>
 
+#include "base/set_aside.h"
 #include "checkpoint/changed_extents.h"
 #include "checkpoint/news.h"
-#include "checkpoint/rounds.pb.h"
+#include "checkpoint/own_files.h"
+#include "checkpoint/staging.h"
 #include "io/context.h"
 #include "io/shared_folder.h"
 
@@ -22,7 +24,9 @@ struct Seams {
   /// As in Head.
   std::string allocation;
   /// As in base/set_aside.h, for this worker's part of the stores that `run` has given up.
-  std::function<Task<bool>(uint64_t run)> lacks_room_beside_given_up;
+  std::function<Task<GivenUp>(uint64_t run)> look_at_given_up = [](uint64_t) -> Task<GivenUp> {
+    co_return GivenUp::none;
+  };
   std::function<Task<>(uint64_t run)> free_given_up;
 };
 
@@ -45,7 +49,18 @@ class Schedule {
   void note_stop() { has_stopped_ = true; }
   bool has_stopped() const { return has_stopped_; }
 
+  /// How often aborts have interrupted the tries at the next checkpoint.
+  uint32_t interruptions() const { return interruptions_; }
+
+  OwnFiles own_files;
+  Staging staging;
+
   // The rest is used only by the root.
+
+  /// The checkpoint that is being written, with only the files that it shares with earlier ones.
+  Manifest manifest;
+  /// If a later try may finish it: its first plan, whose `to_write` has all other extents.
+  std::optional<Part> unfinished;
 
   /// Nothing unless this worker has been the root of every commit since it was made.
   std::optional<ChangedExtents> changed;
@@ -65,6 +80,7 @@ class Schedule {
   std::map<uint64_t, bool> requests_;  // Whether each stops the job.
   std::deque<uint64_t> answered_;
   std::optional<News> if_interrupted_;
+  uint32_t interruptions_ = 0;
   bool has_stopped_ = false;
 };
 

@@ -122,6 +122,10 @@ LocalCluster::LocalCluster(const JobOptions& options) {
     std::vector<Settings> workers = lay_out_workers(state_->folder, options);
     check_older_store(state_->folder.path(), workers);
     if (options.worker.checkpoint.may_go_back) finish_going_back(workers);
+    if (is_in_the_way_of_restore(workers)) {
+      erase_folder(workers.front().ledger_folder);
+      set_disks_aside(workers);
+    }
     prepare_local_ledger(options, workers);
     if (!options.folder.empty()) note_start(state_->folder.path(), options.program, workers);
     if (!options.quiet) announce_shape(workers, state_->folder);

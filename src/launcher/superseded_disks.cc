@@ -1,8 +1,11 @@
 #include "launcher/superseded_disks.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include "base/free_space.h"
 #include "base/set_aside.h"
+#include "checkpoint/choice.h"
 #include "checkpoint/format/descent.h"
 #include "checkpoint/format/heads.h"
 #include "launcher/holdings.h"
@@ -20,6 +23,24 @@ namespace fs = std::filesystem;
 /// In a host's folder. It ends in the name under which the disks of that epoch are set aside. It
 /// holds the path of the folder of checkpoints, a zero, and the epoch of the last checkpoint there.
 constexpr const char* kGaveWayPrefix = "launcher.gave-way-at-";
+
+bool has_all_of(const std::optional<checkpoint::Manifest>& last, const Holdings& disks) {
+  return disks.last_epoch == 0 ||
+         (last && disks.last_epoch <= last->commit().epoch() && descends_from(*last, disks.commit));
+}
+
+/// Whether the workers of one host can hold the checkpoint beside what they have, with some slack.
+bool have_room_for(const checkpoint::Manifest& checkpoint, const std::vector<Settings>& workers) {
+  uint64_t bytes = 0;
+  for (const checkpoint::DataFile& file : checkpoint.files()) bytes += file.bytes();
+  bytes = bytes * std::min(workers.front().expected_machines, 2U) * 3 / 2;
+  const auto has_quota = [&](const Settings& worker) {
+    return blocks_file_bytes(worker.data_folder) + bytes / workers.size() <= worker.disk_bytes;
+  };
+  const Descriptor folder(open(workers.front().ledger_folder.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<FreeSpace> space = free_space_at(folder.get());
+  return std::ranges::all_of(workers, has_quota) && (!space || space->has_room_for_blocks(bytes));
+}
 
 bool replaces(const fs::path& folder, const fs::path& old_folder) try {
   const StoreInspector present(folder), old(old_folder);
@@ -73,9 +94,7 @@ DiskStanding standing_of(const std::vector<Settings>& workers) try {
 
   const auto last = run_now(checkpoint::read_last(*folder));
   const bool is_abandoned = head.number != 0 && job.checkpoint.abandoned_head == head.number;
-  const bool has_no_more =
-      disks.last_epoch == 0 ||
-      (last && disks.last_epoch <= last->commit().epoch() && descends_from(*last, disks.commit));
+  const bool has_no_more = has_all_of(last, disks);
   // The stores of older releases have recorded no folder.
   std::error_code missing;
   const bool is_of_folder = disks.recorded_folder.empty()
@@ -97,21 +116,36 @@ DiskStanding standing_of(const std::vector<Settings>& workers) try {
   return {};
 }
 
-std::vector<fs::path> set_disks_aside(const std::vector<Settings>& workers) {
+bool is_in_the_way_of_restore(const std::vector<Settings>& workers) try {
+  const Settings& job = workers.front();
+  if (job.checkpoint.folder.empty() || !asks_to_resume(job.start)) return false;
+  const DiskStanding standing = standing_of(workers);
+  if (!standing.is_dispensable || standing.why_outdated.empty()) return false;
+  const auto last = run_now(checkpoint::read_last(*posix_folder(job.checkpoint.folder)));
+  return last && has_all_of(last, Holdings(workers)) &&
+         checkpoint::is_of_run(job, checkpoint::run_of(*last).command()) &&
+         !have_room_for(*last, workers);
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+void set_disks_aside(const std::vector<Settings>& workers) {
   const std::vector<std::string> names(store::kAllFileNames.begin(), store::kAllFileNames.end());
-  const auto host_folder = std::filesystem::path(workers.front().data_folder).parent_path();
   const fs::path checkpoints = fs::absolute(Holdings(workers).folder_for(workers.front()));
   const auto last = run_now(checkpoint::read_last(*posix_folder(checkpoints)));
   const std::string mark =
       checkpoints.string() + '\0' + std::to_string(last ? last->commit().epoch() : 0);
-  std::vector<fs::path> paths;
+  const checkpoint::Head head = run_now(checkpoint::read_last_head(*posix_folder(checkpoints)));
   for (const Settings& worker : workers) {
     if (!has_written_files(worker.data_folder)) continue;
     const uint64_t epoch = raw(StoreInspector(worker.data_folder).committed().epoch);
+    const Holdings disk({worker});
+    const bool is_given_up = head.has_given_up(disk.commit.store()) || has_all_of(last, disk);
+    const fs::path host_folder = fs::path(worker.data_folder).parent_path();
     replace_file(host_folder / fmt::format("{}epoch-{}", kGaveWayPrefix, epoch), mark,
                  Durability::synced);
-    const std::string path =
-        paths.emplace_back(move_folder_aside(worker.data_folder, names, epoch));
+    const std::string path = move_folder_aside(worker.data_folder, names, epoch);
+    if (is_given_up && last) mark_given_up(path, checkpoint::run_of(*last).id());
     monitoring::announce(
         LogLevel::warning,
         fmt::format("the run in {} goes on without the store that {} has a part of. So that is set "
@@ -120,7 +154,6 @@ std::vector<fs::path> set_disks_aside(const std::vector<Settings>& workers) {
                     "empty the new hosts' --dir, and start with --rebuild-ledger --checkpoint none",
                     checkpoints.string(), worker.data_folder, path));
   }
-  return paths;
 }
 
 bool awaits_restore(const fs::path& old_folder) {

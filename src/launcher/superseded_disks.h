@@ -17,8 +17,13 @@ GoingBack going_back_by(const checkpoint::Head& head);
 /// can't be read says nothing here, and the workers refuse to run without it.
 DiskStanding standing_of(const std::vector<Settings>& workers);
 
-/// Returns where they are now. It erases nothing. Throws std::system_error.
-std::vector<std::filesystem::path> set_disks_aside(const std::vector<Settings>& workers);
+/// For a store on one host: whether the job is to restore a checkpoint that has all of that store's
+/// work, and may lack the room for that beside it.
+bool is_in_the_way_of_restore(const std::vector<Settings>& workers);
+
+/// It erases nothing. But a disk whose work the checkpoint has, or the run has given up, is marked
+/// so that the restore may free it. Throws std::system_error.
+void set_disks_aside(const std::vector<Settings>& workers);
 
 /// Whether this worker's folder was set aside so, and nothing shows yet that the checkpoint can be
 /// read: neither a commit of its host, nor a job that runs without this worker.

@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <map>
-
-#include "base/set_aside.h"
 #include "base/threads.h"
 #include "launcher/link/named_outputs.h"
 #include "launcher/superseded_disks.h"
@@ -78,9 +75,8 @@ checkpoint::Head leave_given_up_store(const std::vector<Settings>& workers) {
   const auto folder = posix_folder(fs::absolute(workers.front().checkpoint.folder));
   checkpoint::Head head = run_now(checkpoint::read_last_head(*folder));
   const std::optional<checkpoint::Manifest> last = run_now(checkpoint::read_last(*folder));
-  const uint64_t run = last ? checkpoint::run_of(*last).id() : 0;
   if (last && head.is_going_back()) {
-    const uint64_t epoch = checkpoint::shown_epoch(*last);
+    const uint64_t epoch = checkpoint::shown_epoch(*last), run = checkpoint::run_of(*last).id();
     announce(
         LogLevel::warning,
         fmt::format("both copies of some data are lost, so the job goes back to the checkpoint "
@@ -89,14 +85,12 @@ checkpoint::Head leave_given_up_store(const std::vector<Settings>& workers) {
     for (const NamedOutput& output : outputs_named_since(folder->path(), run, head.epoch))
       move_output_aside(output, fmt::format(".given-up-{}", head.number), head.epoch);
   }
-  std::map<std::string, std::vector<Settings>> by_machine;
-  for (const Settings& worker : workers) {
+  std::vector<Settings> given_up = workers;
+  std::erase_if(given_up, [&](const Settings& worker) {
     const uint64_t store = raw(StoreInspector(worker.data_folder).id());
-    if (store == 0 || head.has_given_up(store)) by_machine[worker.machine].push_back(worker);
-  }
-  for (const auto& [machine, its_workers] : by_machine) {
-    for (const fs::path& old_folder : set_disks_aside(its_workers)) mark_given_up(old_folder, run);
-  }
+    return store != 0 && !head.has_given_up(store);
+  });
+  if (!given_up.empty()) set_disks_aside(given_up);
   return head;
 }
 

@@ -185,6 +185,7 @@ Task<> GenerationState::assemble(wire::LedgerRecord record) {
   std::optional<Metadata> fetched;
   if (!durable_state_.has_last_commit(record)) {
     checkpoint_member_.schedule.changed.reset();
+    checkpoint_member_.schedule.own_files.clear();
     fetched = co_await fetch_metadata(context_, peers_, record);
     if (!fetched) {
       block(fmt::format("none of the {} workers that are here has the store's last commit "

@@ -57,6 +57,7 @@ Worker::Worker(Context& context, Seams seams, Hooks hooks)
 Worker::~Worker() {
   scope_.clear();
   end_generation();
+  checkpoints_.own_files.clear();
   seams_.network.receive_writes_into(nullptr);
 }
 
@@ -71,6 +72,7 @@ Task<> Worker::live() {
     if (admitted) co_await serve_generation();
   }
   end_generation();
+  checkpoints_.own_files.clear();
   co_await durable_state_->store().quiesce();
   if (!durable_state_->store().prepared()) durable_state_->store().rollback();
   if (ends_saved_run_ || has_read_end_of_run()) co_await durable_state_->finish_run();

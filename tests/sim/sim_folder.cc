@@ -31,8 +31,8 @@ struct Connection {
 
 class OpenFile final : public SharedFile {
  public:
-  OpenFile(Connection connection, std::shared_ptr<SimFolder::File> file)
-      : connection_(connection), file_(std::move(file)) {}
+  OpenFile(Connection connection, std::shared_ptr<SimFolder::File> file, const std::string& name)
+      : connection_(connection), file_(std::move(file)), is_data_(name.starts_with("data-")) {}
 
   uint64_t bytes() const override { return file_->bytes.size(); }
   Task<size_t> read(uint64_t offset, Buffer into) override {
@@ -41,7 +41,7 @@ class OpenFile final : public SharedFile {
           return file->bytes.copy(reinterpret_cast<char*>(into.data()), into.size(),
                                   std::min(offset, file->bytes.size()));
         },
-        connection_.server->read_delay);
+        connection_.server->read_delay + delay());
   }
   Task<> write(uint64_t offset, Buffer bytes) override {
     return connection_.call([file = file_, offset, bytes] {
@@ -50,14 +50,19 @@ class OpenFile final : public SharedFile {
     });
   }
   Task<> sync() override {
-    return connection_.call([file = file_, bytes = file_->bytes] {
-      file->durable = std::make_shared<SimFolder::File>(SimFolder::File{bytes});
-    });
+    return connection_.call(
+        [file = file_, bytes = file_->bytes] {
+          file->durable = std::make_shared<SimFolder::File>(SimFolder::File{bytes});
+        },
+        delay());
   }
 
  private:
+  Duration delay() const { return is_data_ ? connection_.server->delay_of_data : Duration(); }
+
   Connection connection_;
   std::shared_ptr<SimFolder::File> file_;
+  bool is_data_;
 };
 
 class View final : public SharedFolder {
@@ -76,14 +81,14 @@ class View final : public SharedFolder {
   Task<std::unique_ptr<SharedFile>> open(std::string name, Caching /*caching*/) override {
     return connection_.call([to = connection_, name]() -> std::unique_ptr<SharedFile> {
       if (!to.server->files.contains(name)) return nullptr;
-      return std::make_unique<OpenFile>(to, to.server->files.at(name));
+      return std::make_unique<OpenFile>(to, to.server->files.at(name), name);
     });
   }
   Task<std::unique_ptr<SharedFile>> create(std::string name) override {
     return connection_.call([to = connection_, name]() -> std::unique_ptr<SharedFile> {
       EA_CHECK(!to.server->files.contains(name));
       return std::make_unique<OpenFile>(
-          to, to.server->files[name] = std::make_shared<SimFolder::File>());
+          to, to.server->files[name] = std::make_shared<SimFolder::File>(), name);
     });
   }
   Task<bool> rename_if_free(std::string from, std::string to) override {

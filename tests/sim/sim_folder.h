@@ -24,7 +24,8 @@ class SimFolder {
 
   std::map<std::string, std::shared_ptr<File>> files;
   Duration latency = std::chrono::milliseconds(2);
-  Duration read_delay{};  ///< What each read takes in addition.
+  Duration read_delay{};     ///< What each read takes in addition.
+  Duration delay_of_data{};  ///< The same for each read and each sync of a data file.
   int error_percent = 0;
   /// Called after each rename and each removal.
   std::function<void()> on_change = [] {};

@@ -1,6 +1,7 @@
 #include "checkpoint/format/descent.h"
 
 #include "base/hash.h"
+#include "checkpoint/format/manifest.h"
 #include "ledger/record/incarnation.h"
 #include "rpc/wire/convert.h"
 
@@ -18,7 +19,7 @@ uint32_t branchings_in(const wire::Origin& origin) {
 
 uint32_t branchings_of(const Manifest& commit) {
   if (commit.branchings() != 0) return commit.branchings();
-  return branchings_in(wire::parse<wire::Snapshot>(commit.metadata()).origin());
+  return branchings_in(wire::parse<wire::Snapshot>(SplitSnapshot(commit.metadata()).rest).origin());
 }
 
 Manifest name_commit(StoreId store, Stamp commit, const Metadata& metadata) {

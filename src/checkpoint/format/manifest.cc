@@ -1,6 +1,7 @@
 #include "checkpoint/format/manifest.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <bit>
 #include <cstring>
@@ -20,6 +21,10 @@ static_assert(std::endian::native == std::endian::little);
 /// A manifest is this, the version, the record, and the checksum of those three.
 constexpr std::string_view kMagic = "epocharray checkpoint\n";
 constexpr size_t kWordBytes = sizeof(uint32_t);
+
+using Format = google::protobuf::internal::WireFormatLite;
+constexpr uint32_t kSavedPhasesTag =
+    Format::MakeTag(wire::Snapshot::kSavedPhasesFieldNumber, Format::WIRETYPE_LENGTH_DELIMITED);
 
 /// A checkpoint shares the files of at most so many earlier ones.
 constexpr size_t kMaxSharedSequences = 7;
@@ -68,7 +73,8 @@ void check(const Manifest& manifest) {
       block_bytes > kMaxBlockBytes) {
     throw Malformed("size of a block");
   }
-  if (!wire::parse<wire::Snapshot>(manifest.metadata()).map().empty()) throw Malformed("metadata");
+  if (!wire::parse<wire::Snapshot>(SplitSnapshot(manifest.metadata()).rest).map().empty())
+    throw Malformed("metadata");
   const Metadata metadata(block_bytes, manifest.metadata());
   for (const DataFile& file : manifest.files()) check_file(file, manifest, metadata.catalogue());
   files_of_extents(manifest);
@@ -132,8 +138,34 @@ Manifest decode_manifest(std::string_view bytes, const std::string& path) {
   }
 }
 
+SplitSnapshot::SplitSnapshot(std::string_view snapshot) {
+  google::protobuf::io::CodedInputStream fields(reinterpret_cast<const uint8_t*>(snapshot.data()),
+                                                int(snapshot.size()));
+  for (size_t begin = 0; begin < snapshot.size(); begin = fields.CurrentPosition()) {
+    const uint32_t tag = fields.ReadTag();
+    uint32_t bytes = 0;
+    const bool is_whole = tag == kSavedPhasesTag
+                              ? fields.ReadVarint32(&bytes) && fields.Skip(int(bytes))
+                              : Format::SkipField(&fields, tag);
+    if (!is_whole) throw Malformed("metadata");
+    const size_t end = fields.CurrentPosition();
+    if (tag == kSavedPhasesTag) saved_phases = snapshot.substr(end - bytes, bytes);
+    if (tag != kSavedPhasesTag) rest += snapshot.substr(begin, end - begin);
+  }
+}
+
+std::string with_saved_phases(std::string rest, std::string_view saved_phases) {
+  using Stream = google::protobuf::io::CodedOutputStream;
+  constexpr size_t kMaxHeadBytes = 16;
+  std::array<uint8_t, kMaxHeadBytes> head{};
+  uint8_t* const end = Stream::WriteVarint64ToArray(
+      saved_phases.size(), Stream::WriteTagToArray(kSavedPhasesTag, head.data()));
+  if (!saved_phases.empty()) rest.append(head.data(), end).append(saved_phases);
+  return rest;
+}
+
 wire::Run run_of(const Manifest& checkpoint) {
-  return Metadata(checkpoint.block_bytes(), checkpoint.metadata()).run();
+  return Metadata(checkpoint.block_bytes(), SplitSnapshot(checkpoint.metadata()).rest).run();
 }
 
 void put_under_head(Manifest& manifest, uint64_t head) {

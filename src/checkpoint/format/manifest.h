@@ -21,6 +21,16 @@ inline uint64_t shown_epoch(const Manifest& manifest) {
   return manifest.commit().epoch() - manifest.beginnings();
 }
 
+/// A serialized wire::Snapshot in two parts. The saved phases may take a gigabyte, and a worker
+/// that copies them often is taken for silent.
+struct SplitSnapshot {
+  /// `snapshot` must outlive it. Throws Malformed.
+  explicit SplitSnapshot(std::string_view snapshot);
+  std::string rest;
+  std::string_view saved_phases;
+};
+std::string with_saved_phases(std::string rest, std::string_view saved_phases);
+
 wire::Run run_of(const Manifest& checkpoint);
 
 /// Makes it a checkpoint that can only be published while `head` is the last.

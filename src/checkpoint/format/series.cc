@@ -113,6 +113,34 @@ Task<Needs> find_needs(SharedFolder& folder, std::vector<uint64_t> sequences, ui
   co_return needs;
 }
 
+/// Ends the attempts that are chosen, and removes their files but those that are `spared`.
+Task<> end_attempts(SharedFolder& folder, uint64_t next_sequence, std::set<std::string> spared,
+                    std::function<bool(uint64_t)> is_chosen) {
+  const std::set<std::string> before = co_await list_from(folder, next_sequence);
+  std::set<std::string> drafts;
+  std::vector<std::string> data_files;
+  for (const std::string& name : before) {
+    const ParsedName parsed = parse_name(name).value();
+    if (parsed.kind == FileKind::manifest) co_return;
+    if (!is_chosen(parsed.attempt)) continue;
+    drafts.insert(draft_name(parsed.sequence, parsed.attempt));  // The listing may have missed it.
+    if (parsed.kind == FileKind::data && !spared.contains(name)) data_files.push_back(name);
+  }
+  if (drafts.empty()) co_return;
+  Task<> ending = folder.remove({drafts.begin(), drafts.end()});
+  co_await ending;
+  // None of these attempts can publish any more. But one may just have done so, and another attempt
+  // may have taken their files. A listing can miss a draft that becomes a manifest meanwhile.
+  const auto needs_none = [&](const std::string& name) {
+    return parse_name(name).value().kind == FileKind::data || spared.contains(name);
+  };
+  for (int listing = 0; listing < 2; ++listing) {
+    const std::set<std::string> after = co_await list_from(folder, next_sequence);
+    if (!std::ranges::all_of(after, needs_none)) co_return;
+  }
+  co_await folder.remove(data_files);
+}
+
 }  // namespace
 
 Task<std::vector<uint64_t>> list_sequences(SharedFolder& folder) {
@@ -219,22 +247,14 @@ Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft) {
 
 Task<> remove_unpublished(SharedFolder& folder, uint64_t next_sequence,
                           std::optional<uint64_t> attempt) {
-  const std::set<std::string> before = co_await list_from(folder, next_sequence);
-  std::set<std::string> drafts;
-  std::vector<std::string> data_files;
-  for (const std::string& name : before) {
-    const ParsedName parsed = parse_name(name).value();
-    if (parsed.kind == FileKind::manifest) co_return;
-    if (attempt && parsed.attempt != *attempt) continue;
-    drafts.insert(draft_name(parsed.sequence, parsed.attempt));  // The listing may have missed it.
-    if (parsed.kind == FileKind::data) data_files.push_back(name);
-  }
-  if (drafts.empty()) co_return;
-  Task<> ending = folder.remove({drafts.begin(), drafts.end()});
-  co_await ending;
-  // None of these attempts can publish any more, but one may just have done so.
-  const std::set<std::string> after = co_await list_from(folder, next_sequence);
-  if (std::ranges::includes(before, after)) co_await folder.remove(data_files);
+  return end_attempts(folder, next_sequence, {},
+                      [attempt](uint64_t each) { return each == attempt.value_or(each); });
+}
+
+Task<> remove_other_attempts(SharedFolder& folder, FileName own, std::set<std::string> taken) {
+  taken.insert(draft_name(own.sequence(), own.attempt()));
+  return end_attempts(folder, own.sequence(), std::move(taken),
+                      [attempt = own.attempt()](uint64_t each) { return each != attempt; });
 }
 
 Task<> prune(SharedFolder& folder, uint64_t run, size_t keep) {

@@ -10,8 +10,13 @@
 // the head that its manifest names is the last (heads.h), and whoever adds a head then ends all
 // attempts. So the rename succeeds only while no other job has begun on the folder's checkpoints.
 //
+// An attempt may also take the files that another has written or taken, if that one still had its
+// draft after it had made its own. So data files are removed only while no other draft is left.
+//
 // All tasks may throw the folder's std::system_error.
 #pragma once
+
+#include <set>
 
 #include "checkpoint/format/manifest.h"
 #include "io/shared_folder.h"
@@ -62,6 +67,9 @@ Task<> publish(SharedFolder& folder, const Manifest& manifest, Draft& draft);
 /// some writer gets on meanwhile, the data files are left to a later call or to `prune`.
 Task<> remove_unpublished(SharedFolder& folder, uint64_t next_sequence,
                           std::optional<uint64_t> attempt = std::nullopt);
+
+/// The same for all attempts but that of `own`, and for all of their files but those in `taken`.
+Task<> remove_other_attempts(SharedFolder& folder, FileName own, std::set<std::string> taken);
 
 /// Removes all but the last `keep` checkpoints of `run`, and then the files that no checkpoint
 /// needs, those of failed attempts included. It may be interrupted anywhere.

@@ -54,7 +54,8 @@ bool DurableState::reconcile(const wire::LedgerRecord& record) {
     context_.counters.add(Counter::commits_learned_from_ledger);
     commit();
   } else if (!prepared()) {
-    store_->rollback();
+    if (!has_last_commit(record)) keeps_staged_ = false;
+    if (!keeps_staged_) store_->rollback();
   } else if (!has_last_commit(record)) {
     // The prepared epoch may be one that was committed. A disk that is behind keeps all it has.
   } else if (raw(prepared()->stamp.generation) < record.generation() && !is_inherited_) {
@@ -80,6 +81,10 @@ bool DurableState::has_undone_prepare(const wire::LedgerRecord& record) const {
 void DurableState::drop_prepared() {
   context_.counters.add(Counter::prepares_dropped);
   store_->rollback();
+}
+
+void DurableState::drop_staged() {
+  if (std::exchange(keeps_staged_, false)) store_->rollback();
 }
 
 bool DurableState::has_last_commit(const wire::LedgerRecord& record) const {
@@ -184,6 +189,7 @@ Task<> DurableState::prepare(Stamp commit, wire::Delta delta, std::vector<Extent
                              std::vector<ExtentId> dropped) {
   EA_CHECK(commit.epoch == next(store_->committed().epoch) || !delta.restored().empty());
   EA_CHECK(commit.epoch > store_->committed().epoch && !store_->prepared());
+  keeps_staged_ = false;
   prepared_ = std::move(delta);
   Store::Prepare record{commit, std::move(gained), std::move(dropped),
                         prepared_.SerializeAsString()};

@@ -56,6 +56,12 @@ class DurableState {
   /// Durably notes that the last commit's run has finished. A ledger that is rebuilt needs to know.
   Task<> finish_run();
 
+  /// For a restore: staged blocks outlast aborts from now on, until they are prepared or dropped.
+  void keep_staged() { keeps_staged_ = true; }
+  bool keeps_staged() const { return keeps_staged_; }
+  /// Call it only while no block is being staged.
+  void drop_staged();
+
   Task<> prepare(Stamp commit, wire::Delta delta, std::vector<ExtentId> gained,
                  std::vector<ExtentId> dropped);
   /// The disk can go back to the commit before, until this one is confirmed.
@@ -91,6 +97,7 @@ class DurableState {
   uint64_t commits_ = 0;
   wire::Outcome last_outcome_;
   Epoch job_began_at_{context_.settings.job_began_at};
+  bool keeps_staged_ = false;
   bool is_confirmed_ = false;
   bool is_inherited_ = true;  ///< Until the disk has first caught up with a generation.
   bool is_ledger_copy_durable_ = true;

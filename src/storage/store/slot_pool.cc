@@ -108,23 +108,22 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
   co_return slot;
 }
 
-void SlotPool::freeze(Slot slot) {
-  const bool is_new = frozen_.emplace(slot.first_page, false).second;
-  EA_CHECK(is_new);
-}
+void SlotPool::freeze(Slot slot) { ++frozen_[slot.first_page].holders; }
 
 void SlotPool::thaw(Slot slot) {
-  const auto entry = frozen_.extract(slot.first_page);
-  EA_CHECK(!entry.empty());
+  const auto found = frozen_.find(slot.first_page);
+  EA_CHECK(found != frozen_.end());
+  if (--found->second.holders != 0) return;
+  const auto entry = frozen_.extract(found);
   if (frozen_.empty()) frozen_.rehash(0);
-  if (!entry.mapped()) return;
+  if (!entry.mapped().is_freed) return;
   --freed_but_frozen_slots_;
   free(slot);
 }
 
 void SlotPool::free(Slot slot) {
   if (const auto frozen = frozen_.find(slot.first_page); frozen != frozen_.end()) {
-    frozen->second = true;
+    frozen->second.is_freed = true;
     ++freed_but_frozen_slots_;
     return changed_.notify_all();  // A `take` may have been waiting for this retired slot.
   }

@@ -186,7 +186,11 @@ class SlotPool {
   bool withholds_retired_ = false;
   absl::flat_hash_map<uint32_t, Pin> pins_;  ///< By first page.
   uint64_t freed_but_pinned_pages_ = 0;
-  absl::flat_hash_map<uint32_t, bool> frozen_;  ///< By first page: whether it has been freed.
+  struct Freezing {
+    uint16_t holders = 0;
+    bool is_freed = false;
+  };
+  absl::flat_hash_map<uint32_t, Freezing> frozen_;  ///< By first page.
   uint64_t freed_but_frozen_slots_ = 0;
 
   bool resizing_ = false;      ///< One `grow` or `release` at a time.

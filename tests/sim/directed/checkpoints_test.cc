@@ -285,24 +285,103 @@ TEST(Checkpoints, TakeNoMoreRoomAfterAnInterruption) {
   with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
     Job job(scenario, rewrite);
     job.cluster.checkpoints.latency = 20ms;
-    const auto unpublished_attempts = [&] {
-      std::set<uint64_t> attempts;
-      uint64_t last = 0;
+    const auto unpublished_bytes = [&] {
+      uint64_t last = 0, bytes = 0;
       for (const auto& [name, file] : job.cluster.checkpoints.files) {  // Manifests come first.
         if (name.starts_with("head-") || name.starts_with("draft-head-")) continue;
         const checkpoint::ParsedName parsed = checkpoint::parse_name(name).value();
         if (parsed.kind == checkpoint::FileKind::manifest) last = parsed.sequence;
-        if (parsed.sequence > last && !file->bytes.empty()) attempts.insert(parsed.attempt);
+        if (parsed.sequence > last && parsed.kind == checkpoint::FileKind::data)
+          bytes += file->bytes.size();
       }
-      return attempts.size();
+      return bytes;
     };
     job.run_to_epoch(1);
-    job.run_until([&] { return unpublished_attempts() == 1; });
+    job.run_until([&] { return unpublished_bytes() > 0; });
     job.faults.destroy(job.machine(0));
-    job.run_until([&] { return unpublished_attempts() > 1 || job.cluster.is_finished(); });
-    EXPECT_EQ(unpublished_attempts(), 0);
+    // The array has six extents. One more would be too much, and their tables are far smaller.
+    const uint64_t one_checkpoint = 6 * kExtentBytes + kExtentBytes / 4;
+    job.run_until(
+        [&] { return unpublished_bytes() > one_checkpoint || job.cluster.is_finished(); });
+    EXPECT_EQ(unpublished_bytes(), 0);
     return job.finish_with_a_checkpoint();
   });
+}
+
+/// A job of four workers that rewrites its array in every epoch, for as long as a test needs.
+std::vector<Body> endless_program() {
+  const Body rewrite_slowly = [](Client& client) -> Task<> {
+    co_await rewrite(client);
+    co_await sleep(client.loop(), 500ms);
+  };
+  std::vector<Body> bodies(1000, rewrite_slowly);
+  bodies.front() = create_and_fill;
+  return bodies;
+}
+
+uint64_t last_sequence(Script& job) {
+  return run_now(checkpoint::read_end(*job.cluster.checkpoints.look())).next_sequence - 1;
+}
+
+TEST(Checkpoints, FinishAlthoughWorkersDieMoreOftenThanOneTakes) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Script job(Job::with_checkpoints({.seed = seed, .machines = {1, 1, 1, 1}}), endless_program());
+    audit_checkpoints(job.cluster);
+    job.run_to_epoch(2);
+    job.cluster.checkpoints.delay_of_data = 5s;
+    job.cluster.world.run_for(1s);
+    const uint64_t before = last_sequence(job);
+    for (int fault = 0; fault < 10; ++fault) {
+      job.faults.crash(*job.machine(seed % 4).nodes.front(), 10ms);
+      job.cluster.world.run_for(3s);
+    }
+    EXPECT_GE(last_sequence(job), before + 2);
+    EXPECT_EQ(job.cluster.report.failure, "");
+  }
+}
+
+TEST(Checkpoints, OutlastAnAbortThatCostsNoWorker) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Script job(Job::with_checkpoints({.seed = seed, .machines = {1, 1, 1, 1}}), endless_program());
+    audit_checkpoints(job.cluster);
+    job.run_to_epoch(2);
+    job.cluster.checkpoints.delay_of_data = 8s;
+    job.cluster.world.run_for(1s);
+    const uint64_t before = last_sequence(job), epoch = job.cluster.oracle.ledger().commit_epoch();
+    for (int fault = 0; fault < 3; ++fault) {
+      job.faults.abort_from_program(job.cluster.nodes.back());
+      job.cluster.world.run_for(1s);
+    }
+    job.run_until([&] { return last_sequence(job) > before; });
+    const auto last = run_now(checkpoint::read_last(*job.cluster.checkpoints.look()));
+    EXPECT_LE(last.value().commit().epoch(), epoch);
+    EXPECT_GT(job.cluster.oracle.ledger().commit_epoch(), epoch + 5);
+    EXPECT_EQ(job.cluster.report.failure, "");
+  }
+}
+
+TEST(Checkpoints, AreRestoredAlthoughWorkersDieMoreOftenThanThatTakes) {
+  const Body create_large = [](Client& client) -> Task<> {
+    co_await create(client, 240 * kExtentBytes);
+    co_await rewrite(client);
+  };
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    Scenario scenario = Job::with_checkpoints({.seed = seed, .machines = std::vector(8, 1)});
+    Script first(scenario, {create_large, read_all});
+    first.finish();
+    scenario.seed += 1000;
+    Script second(scenario, {create_large, read_all});
+    second.cluster.checkpoints.files = first.cluster.checkpoints.durable_part().files;
+    second.cluster.oracle.allow_restore_from(first.cluster.oracle);
+    second.cluster.checkpoints.delay_of_data = 300ms;
+    second.cluster.relaunch();
+    for (int fault = 0; fault < 40 && second.cluster.oracle.ledger().commit_epoch() == 0; ++fault) {
+      second.cluster.world.run_for(3500ms);
+      second.faults.crash(*second.machine((seed + fault) % 8).nodes.front(), 10ms);
+    }
+    EXPECT_GT(second.cluster.oracle.ledger().commit_epoch(), 0);
+    second.finish();
+  }
 }
 
 TEST(Checkpoints, OfAnotherHistoryAreNeitherSharedNorPruned) {

@@ -131,8 +131,10 @@ Array<Halo> Members::into_haloes(double softening) {
     if (numbers.empty()) return;
     members_.prefetch({offsets_.start(numbers.begin), offsets_.start(numbers.end)});
     const double cube = finest_cube(tree_);
+    std::vector<Halo> found;
     for (std::uint64_t number = numbers.begin; number < numbers.end; ++number)
-      haloes.set(number, measure(number, cube));
+      found.push_back(measure(number, cube));
+    haloes.put(numbers.begin, found);
   };
   run_pass(job_, {.name = "find the centres",
                   .schedule = Schedule::even(items.count(), layout.shards, 1),

@@ -104,6 +104,7 @@ MemberTree::Subtree MemberTree::make_leaf(Range members) {
 
 MemberTree::Subtree MemberTree::build(std::uint64_t index, Range members) {
   if (members.size() <= kLeafMembers) {
+    Phase::safepoint();
     Subtree leaf = make_leaf(members);
     leaf.root.next = index + 1;
     cells_.set(index, leaf.root);
@@ -138,6 +139,7 @@ double MemberTree::cutoff() const { return deepest_ * (1 - kTie); }
 void MemberTree::update_leaves(const auto& visit) {
   for (std::uint64_t index = 0; index < cell_count_; ++index) {
     if (cells_[index].candidates == 0) continue;
+    Phase::safepoint();
     Cell leaf = cells_[index];
     visit(leaf);
     cells_.set(index, leaf);
@@ -297,6 +299,7 @@ void MemberTree::refine(const Position& centre, double low, double high, std::ui
   constexpr std::uint64_t kMostBins = 1024, kBinsPerMember = 4;
   Profile profile{low, high,
                   std::vector<Profile::Bin>(std::min(kMostBins, kBinsPerMember * count))};
+  Phase::safepoint();
   fill(profile, centre);
   std::erase_if(profile.bins, [](const Profile::Bin& bin) { return bin.count == 0; });
   for (double mass = profile.mass_below; Profile::Bin & bin : profile.bins) {

@@ -44,6 +44,7 @@ struct Cell {
 };
 
 /// A member's *depth* is minus its potential in the field of the other members, with G = 1.
+/// Use it in an item of a pass. It has safepoints, so that a large halo does not hold up the saves.
 class MemberTree {
  public:
   /// `cells` has room for twice the members. In a periodic space, each member is taken at its image

@@ -70,7 +70,8 @@ class Paged {
                              std::min(kPageRecords, range_.end - first_of(which)));
     };
     Slot& slot = slots_[oldest];
-    if (slot.is_changed) array_.put(first_of(slot.page), records_of(slot.page));
+    if (slot.is_changed)
+      Phase::repeatable([&] { array_.put(first_of(slot.page), records_of(slot.page)); });
     if (page < used_pages_) {
       read_ahead(page, first_of(page));
       array_.get(first_of(page), records_of(page));

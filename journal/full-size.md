@@ -100,3 +100,11 @@ and now with encryption. So we don't know how much of that is ours.
 **Wrong guesses.** We had expected the starved processors to decide again. They cost little once the weights had found them, which took the first 20 s. And the rig could not show the cost of a save, since its items take a second, and the slowest of 16 disks is quick.
 
 The run cost 380 core-hours. Later changes answer 1 and 2, and keep one copy of the loaded points. None of them has run at this size.
+
+## 400 machines again
+
+[waits-at-size.md](waits-at-size.md) went as far as 100 machines can: they have a sixth of the load's extents, no silent peers, and few slow machines.
+
+6. With rarer saves, even disks, reads that avoid a thief's victim, the cheaper requests and the new disk format, does the job now take at most 1.0 par, with one machine destroyed in the second step?
+7. What do the remaining standstills and the short phases wait for, by the log of each sync?
+8. What do `sync` and `mixed` give now?

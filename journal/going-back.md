@@ -44,6 +44,17 @@ No commit may return that the message has not named, and a store that is given u
 The launchers' simulator runs the real state machine through two and three lost voters, a further fault on the way, returning disks and a partition. It has four planted bugs.
 Its first run showed that a look at the head must not share a task with the polls of silent hosts: one launcher took 90 s to hear of it.
 
+## The marks
+
+`tests/promises/time_checkpoints.py` runs the main job on 12 pretend hosts, with 5.7 million points. Each is one run, on a machine with a load of 40 to 60 from other work.
+
+| | Clean | With faults | |
+|---|---|---|---|
+| 2 and then 3 voters of etcd are destroyed at once; `--unavailable-timeout 20` | 121 s | 236 s, with the same digests | It went back 24.5 and 29.2 s after the losses. |
+| One host is wiped or restarted every 20 s, and a checkpoint is due every 30 | 102 s | 106 s, with the same digests | Each checkpoint was saved within 3.4 s of being due. |
+
+Those checkpoints are too short to meet a fault often. [Slow ones](bugs/frequent-faults-starve-a-checkpoint.md) are tested with a folder that takes 5 or 6 s for each file.
+
 ## Room and outputs
 
 The old store is freed by the workers, since only together can they read 3 TB in reasonable time. A disk is short if it can't hold one and a half times the old store, or twice the new one.

@@ -69,7 +69,7 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 
 ## From slow machines, and the run on 400
 
-- Seen once: a cut of a few seconds during a restore [cost 60 s](../check-of-slow-machines.md). A quiet control connection is never replaced.
+- Seen once: a cut of a few seconds during a restore [cost 60 s](../check-of-slow-machines.md). A quiet control connection is never replaced. Twelve more restores on four hosts, each with a cut of 1 to 6 s, all ended within 4 s of the cut's end.
 - Seen: after a loss, the first host's progress line said "recovering" for some seconds after the work had gone on.
 - Seen: a nearly empty sync of 400 machines took 200 ms, where an earlier set took 92. It made 423 fsyncs, one for each machine.
 - Seen at 32^3: individual steps gave 1 to 5% more power than global ones beyond k = 3 h/Mpc. At 64^3 they agree within 0.4%.

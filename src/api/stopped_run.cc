@@ -8,21 +8,13 @@
 #include <fmt/format.h>
 
 #include "api/client.h"
+#include "cluster/metadata/guarded_run.h"
 #include "launcher/link/launcher_link.h"
 #include "ledger/record/inputs.h"
 #include "ledger/record/runs.h"
 
 namespace epocharray::detail {
 namespace {
-
-/// A simulation keeps its steps in work arrays. One that has refused its input before it made any
-/// has nothing to lose, and its advice must work without --start-over. Only the disks know that.
-bool has_failed_without_steps(const wire::Run& run, const Catalogue& catalogue) {
-  return run.state() == wire::Run::FAILED && run.command().is_own() &&
-         run.command().name().empty() &&
-         std::ranges::none_of(catalogue.arrays(),
-                              [](const auto& each) { return each.second.name().starts_with('_'); });
-}
 
 /// A program that calls `sync` itself needs no --resume, unless that would be refused for its
 /// inputs. One that has failed is expected to be mended.
@@ -128,12 +120,7 @@ void Client::choose_whether_to_commit() {
     // This worker's copy of the ledger's record may be older than the job's first commit.
     if (store.run().id() == rank_info_.run) return std::string();
     const wire::LedgerRecord& record = worker.ledger_record();
-    // A job with checkpoints had to become the saved run by now (`must_commit_beginning`).
-    if (!record.purpose().takes_checkpoints() &&
-        has_failed_without_steps(record.saved_run(), store.catalogue())) {
-      return std::string();
-    }
-    return why_not_to_commit(record, needs_resume(record, store));
+    return why_not_to_commit(record, store, needs_resume(record, store));
   });
   exit_if_in_doubt(folders, rank_info_.run);
   std::ranges::for_each(outputs, report_output);

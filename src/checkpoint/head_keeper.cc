@@ -6,7 +6,7 @@
 
 #include "checkpoint/choice.h"
 #include "checkpoint/going_back.h"
-#include "ledger/record/runs.h"
+#include "cluster/metadata/guarded_run.h"
 #include "rpc/cause.h"
 
 namespace epocharray::checkpoint {
@@ -39,7 +39,8 @@ wire::Command command_of_job(const Member& member) {
 
 /// A job that will leave an unfinished run as it is must not tie that run to its own folder.
 void check_is_no_guest(const Member& member) {
-  const std::string why = why_not_to_commit(member.ledger.record(), /*has_saved_phase=*/false);
+  const std::string why =
+      why_not_to_commit(member.ledger.record(), member.state.metadata(), /*has_saved_phase=*/false);
   if (why.empty()) return;
   throw UsageError(why + ". To only read or search the store, leave out --checkpoint");
 }
@@ -189,7 +190,8 @@ Task<> HeadKeeper::name_run(Claim& claim, const Part& plan) {
   const wire::LedgerRecord& record = member_.ledger.record();
   const uint64_t saved = member_.state.metadata().run().id();
   // Beside an unfinished run the job is either refused, or finds its own place in that run.
-  const bool begins = record.run() != saved && why_not_to_commit(record).empty();
+  const bool begins =
+      record.run() != saved && why_not_to_commit(record, member_.state.metadata()).empty();
   if (plan.has_manifest() ? !plan.resumes() : begins) {
     claim.next.began_anew = true;
   } else if (plan.has_manifest() || (last && run_of(*last).id() == saved)) {

@@ -16,7 +16,7 @@ ea_library(ownership
   DEPENDS ea_rpc absl::btree absl::flat_hash_map)
 
 ea_library(metadata
-  SOURCES metadata/catalogue.cc metadata/durable_state.cc metadata/guest.cc
+  SOURCES metadata/catalogue.cc metadata/durable_state.cc metadata/guarded_run.cc metadata/guest.cc
           metadata/metadata.cc metadata/saved_phases.cc
   DEPENDS ea_ledger_record ea_ownership ea_store)
 

@@ -4,6 +4,7 @@
 
 #include "checkpoint/going_back.h"
 #include "cluster/membership/timeouts.h"
+#include "cluster/metadata/guarded_run.h"
 #include "commit/derived_commit.h"
 #include "commit/sync_times.h"
 #include "ledger/record/quorum.h"
@@ -261,7 +262,8 @@ Task<> GenerationState::begin_work(const wire::LedgerRecord& record) {
   context_.counters.add(Counter::seals_reused, duties.seals_reused);
   context_.counters.add(Counter::generations_joined);
   const uint64_t succeeded = succeeded_run(record, context_.settings);
-  is_beginning_ = is_syncing_ = must_commit_beginning(record, context_.settings);
+  is_beginning_ = is_syncing_ =
+      must_commit_beginning(record, durable_state_.metadata(), context_.settings);
   begin_attempt();
   start_repairs(std::move(duties.to_rebuild));
   if (is_beginning_) {

@@ -120,6 +120,26 @@ def test_a_job_goes_back_if_both_copies_are_corrupt(folder, start):
     assert ends_right(job) and "goes back to the checkpoint" in job.stderr
 
 
+def test_nbody_goes_back_and_writes_its_later_snapshots_again(folder, start):
+    start("generate", "clustered", "-n", 20_000, "-o", "in.npy").succeeds()
+
+    def nbody(name, *options):
+        return start("nbody", "in.npy", "--dt", 1e-4, "--softening", 1e-3, "--steps", 16,
+                     "--snapshot-every", 2, "-o", f"{name}.npy", "--dir", name, "--workers", 3,
+                     "--machines", 3, "--block-size", "4KiB", *options)
+
+    job = nbody("out", *GO_BACK)
+    job.wait_for_output("step 1,")
+    start("checkpoint", "ckpt", "--dir", "out").succeeds()
+    written = len(list(folder.glob("out_*.npy")))
+    wait_until(lambda: len(list(folder.glob("out_*.npy"))) >= written + 2, "two more snapshots")
+    wipe_two_machines(job, folder / "out")
+    assert ".given-up-" in job.succeeds().stderr
+    nbody("clean", *OPTIONS[:4]).succeeds()
+    for right in folder.glob("clean*.npy"):
+        assert (folder / right.name.replace("clean", "out")).read_bytes() == right.read_bytes()
+
+
 @pytest.mark.parametrize("is_damaged", [False, True])
 def test_only_a_sound_checkpoint_frees_the_old_store(folder, mount, start, is_damaged):
     disk = mount("ext4", folder / "disk")

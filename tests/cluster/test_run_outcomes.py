@@ -516,12 +516,15 @@ def test_a_worker_is_not_restarted_on_an_edited_program(start, folder, edited):
     assert counts_of(job) == [2]
 
 
-def test_a_failed_nbody_is_guarded_only_if_it_has_steps_to_lose(start, folder):
+@pytest.mark.parametrize("beside", ["nothing", "checkpoints", "an earlier run"])
+def test_a_failed_nbody_is_guarded_only_if_it_has_steps_to_lose(start, folder, beside):
     def nbody(*words):
         return start("nbody", "in.csv", "--dt", 0.01, "--dir", "store", "--workers", 2,
-                     *OPTIONS, *words)
+                     *OPTIONS, *words, *["--checkpoint", "saved"] * (beside == "checkpoints"))
 
     (folder / "in.csv").write_text("x,y,z,a,b,c,mass\n1,2,3,4,5,6,1\n2,3,4,5,6,7,1\n")
+    if beside == "an earlier run":
+        nbody("--velocity", "a,b,c", "--steps", 1).succeeds()
     refused = nbody()
     assert refused.wait() == 2 and "--velocity 0" in refused.cause
     (folder / "out_000002.npy").mkdir()  # In the way of the first snapshot.

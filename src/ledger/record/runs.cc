@@ -520,12 +520,6 @@ bool is_program_beside_run(const Record& record) {
   return !own.is_own() && !own.words().empty() && !why_not_to_commit(record).empty();
 }
 
-bool must_commit_beginning(const Record& record, const Settings& settings) {
-  return record.purpose().takes_checkpoints() && !settings.only_reads && record.has_saved_run() &&
-         run_after_commit(record).id() != record.saved_run().id() &&
-         why_not_to_commit(record).empty();
-}
-
 void note_outcome(std::span<const wire::Offer* const> offers, Record& record) {
   if (record.saved_run().state() != wire::Run::FINISHED) return;
   const std::set<uint64_t> launches(record.finished_launches().begin(),

@@ -58,10 +58,6 @@ std::string why_not_to_commit(const wire::LedgerRecord& record, bool has_saved_p
 /// Whether the present job is a user's program, under a launcher, beside such a run.
 bool is_program_beside_run(const wire::LedgerRecord& record);
 
-/// Whether the present job must make its run the saved one before its program starts. Otherwise a
-/// checkpoint of its first phase would have the run before.
-bool must_commit_beginning(const wire::LedgerRecord& record, const Settings& settings);
-
 /// For an opening, so that all hosts agree on whether anything is left of a finished run. In a
 /// run of release 0.3.0 or older, one host's failure outweighs the success of the others.
 void note_outcome(std::span<const wire::Offer* const> offers, wire::LedgerRecord& record);

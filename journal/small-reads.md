@@ -76,3 +76,11 @@ The last row compares different sizes, and a larger array has fewer hits. The ma
 The count of returns used to start afresh in each epoch, from the guess that the program comes back. With 60 reads in an epoch it never got past that, and a read
 moved 19 KB. It now lasts for a generation, with a count for each array. The table of what was spent must then last too, or a block that is read once in each
 epoch would never be cached. A commit takes the changed blocks out of it.
+
+## Parts for small changes, and beside a worker's own writes
+
+Two kinds of small checkout still took the whole block. A `write` needs the present bytes, and loaded their block. And once a worker had written anything in a block, every read of it
+asked a replica for the whole block with those writes on top. Both now follow the rule for parts. The first fetches its part while its claim is on the way. The second looks at
+which bytes were written, as long as the worker remembers them: up to 256 stretches in an extent. The planted `part-hides-an-earlier-write` breaks that look.
+
+A hit in the [lines](line-cache.md) goes through the loop, and costs a hundred times a hit of a block. So every 32nd such hit of a block loads it. Without that, a loop over one record would have stayed slow for ever.

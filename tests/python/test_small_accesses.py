@@ -110,3 +110,21 @@ job.phase("read again", lambda phase: read(2))
 
 def test_busy_rows_of_cold_blocks_are_cached_and_never_stale(start):
     assert cost_of(run(start, BUSY_ROWS))["line_hits"] > 1000
+
+
+CHANGES = """
+job.phase("fill", fill)
+ids = np.random.default_rng(1).permutation(512) * ROWS_PER_BLOCK + 9
+def change(phase):
+    for _ in phase.share(1):
+        for row in ids:
+            with x.write(row, row + 1) as view:
+                view += np.uint64(1)
+        assert (x[ids + 20] == rows_at(ids + 20)).all()
+print_cost(change)
+job.phase("check", lambda phase: np.testing.assert_array_equal(x[ids], rows_at(ids) + np.uint64(1)))
+"""
+
+
+def test_a_small_change_loads_no_block_and_nor_does_a_read_beside_it(start):
+    assert cost_of(run(start, CHANGES))["loads"] < 200  # Of 1,024 accesses.

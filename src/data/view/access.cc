@@ -71,6 +71,8 @@ Task<std::vector<Segment>> Access::read(ArrayId array, std::vector<Range> ranges
   std::vector<Segment> segments = segments_of(shape, ranges);
   if (segments.size() == 1 &&
       scattered_.checkout_takes_part(segments[0].block, segments[0].bytes)) {
+    const bool is_hit = scattered_.has_lines(segments[0].block, segments[0].bytes);
+    context_.counters.add(is_hit ? Counter::read_hits_on_loop : Counter::read_misses);
     segments[0].pinned = co_await scattered_.pin_part(segments[0].block, segments[0].bytes);
   } else if (segments.size() == 1) {
     read_ahead_if_missing(shape, segments[0].block);
@@ -92,12 +94,15 @@ Task<std::vector<OpenWrite>> Access::write(ArrayId array, std::vector<Range> ran
                                            Intent intent) {
   const ArrayShape shape = shape_of(array, ranges);
   const std::vector<Segment> segments = segments_of(shape, ranges);
-  if (segments.size() == 1 && intent == Intent::write) {
+  const bool reads_one = segments.size() == 1 && intent == Intent::write;
+  const bool takes_part = reads_one && scattered_.start_part(segments[0].block, segments[0].bytes);
+  if (reads_one && !takes_part) {
     read_ahead_if_missing(shape, segments[0].block);
     view_.start_loading(segments[0].block);  // While the claim is on its way.
   }
   co_await claim_all(shape, ranges);
-  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, segments, intent);
+  ScatteredReads* const parts = takes_part ? &scattered_ : nullptr;
+  std::vector<OpenWrite> writes = co_await open_writes_.open(shape, segments, intent, parts);
   context_.counters.add(Counter::write_checkouts, writes.size());
   co_return writes;
 }

@@ -41,10 +41,11 @@ void OpenWrites::check_not_open(const ArrayShape& shape, PartKey begin, PartKey 
 }
 
 Task<std::vector<OpenWrite>> OpenWrites::open(const ArrayShape& shape,
-                                              std::span<const Segment> segments, Intent intent) {
+                                              std::span<const Segment> segments, Intent intent,
+                                              ScatteredReads* parts) {
   std::vector<OpenWrite> writes = reserve(shape, segments);
   try {
-    co_await prepare_all(writes, shape.record_bytes(), intent);
+    co_await prepare_all(writes, shape.record_bytes(), intent, parts);
   } catch (const Error&) {
     for (OpenWrite& write : writes) cancel(std::move(write));
     throw;
@@ -93,7 +94,7 @@ std::vector<OpenWrite> OpenWrites::reserve(const ArrayShape& shape,
 }
 
 Task<> OpenWrites::prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes,
-                               Intent intent) {
+                               Intent intent, ScatteredReads* parts) {
   TaskGroup copies(loop_);
   Turn turn(loop_);
   for (const OpenWrite& write : writes) {
@@ -101,17 +102,18 @@ Task<> OpenWrites::prepare_all(std::span<const OpenWrite> writes, uint32_t recor
     Reservation& reservation = reservation_of(*write.copy);
     if (reservation.permit) continue;
     reservation.permit.emplace(co_await writer_.permit(extent_of(write.block())));
-    copies.spawn(prepare(*write.copy, record_bytes, intent));
+    copies.spawn(prepare(*write.copy, record_bytes, intent, parts));
     co_await copies.wait(kMaxParallelMisses);
   }
   co_await copies.wait();
 }
 
-Task<> OpenWrites::prepare(Copy& copy, uint32_t record_bytes, Intent intent) {
+Task<> OpenWrites::prepare(Copy& copy, uint32_t record_bytes, Intent intent,
+                           ScatteredReads* parts) {
   if (copy.bytes.size() == copy.used_bytes && reservation_of(copy).checkouts == 1) {
     return prepare_whole(copy, intent);
   }
-  return prepare_part(copy, record_bytes, intent);
+  return prepare_part(copy, record_bytes, intent, parts);
 }
 
 /// If the block's frame is neither pinned nor dirty, the checkout takes that frame out of the cache
@@ -132,10 +134,14 @@ Task<> OpenWrites::prepare_whole(Copy& copy, Intent intent) {
   if (present) std::memcpy(copy.memory.data, present.data(), copy.used_bytes);
 }
 
-Task<> OpenWrites::prepare_part(Copy& copy, uint32_t record_bytes, Intent intent) {
-  Task<Pinned> pin =
-      intent == Intent::write ? view_.pin(copy.block) : view_.pin_without_loading(copy.block);
-  copy.entry = co_await pin;
+Task<> OpenWrites::prepare_part(Copy& copy, uint32_t record_bytes, Intent intent,
+                                ScatteredReads* parts) {
+  const auto pin = [&] {
+    if (intent != Intent::write) return view_.pin_without_loading(copy.block);
+    return parts != nullptr ? parts->pin_part(copy.block, copy.bytes) : view_.pin(copy.block);
+  };
+  Task<Pinned> pinning = pin();
+  copy.entry = co_await pinning;
   copy.memory = buffers_.try_part(copy.bytes, record_bytes);
   if (!copy.memory.frame) {
     Buffer frame = co_await view_.allocate();

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "data/view/array_shape.h"
+#include "data/view/scattered_read.h"
 #include "data/view/view.h"
 #include "data/view/write_buffers.h"
 #include "epocharray/array.hpp"
@@ -50,9 +51,10 @@ class OpenWrites {
 
   /// Opens segments that have been claimed, all or none. With Intent::write their memory holds the
   /// present bytes. With Intent::overwrite it holds leftovers of other blocks, which the caller
-  /// must keep the program from seeing.
+  /// must keep the program from seeing. If `parts` is given, the present bytes of a part of a block
+  /// come from there, and the block is not loaded.
   Task<std::vector<OpenWrite>> open(const ArrayShape& shape, std::span<const Segment> segments,
-                                    Intent intent);
+                                    Intent intent, ScatteredReads* parts = nullptr);
   /// The fast path of `open`, for a claimed part of a block that is not open yet. Returns nothing
   /// if it would have to wait. With Intent::write the entry must be visible.
   std::optional<OpenWrite> try_open(Cache::Entry& entry, const BlockPart& part, Intent intent,
@@ -83,10 +85,11 @@ class OpenWrites {
   void check_range_not_open(const ArrayShape& shape, Range range) const;
   void check_not_open(const ArrayShape& shape, PartKey begin, PartKey end) const;
   std::vector<OpenWrite> reserve(const ArrayShape& shape, std::span<const Segment> segments);
-  Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent);
-  Task<> prepare(Copy& copy, uint32_t record_bytes, Intent intent);
+  Task<> prepare_all(std::span<const OpenWrite> writes, uint32_t record_bytes, Intent intent,
+                     ScatteredReads* parts);
+  Task<> prepare(Copy& copy, uint32_t record_bytes, Intent intent, ScatteredReads* parts);
   Task<> prepare_whole(Copy& copy, Intent intent);
-  Task<> prepare_part(Copy& copy, uint32_t record_bytes, Intent intent);
+  Task<> prepare_part(Copy& copy, uint32_t record_bytes, Intent intent, ScatteredReads* parts);
   Reservation& reservation_of(const Copy& copy) { return open_.at({copy.block, copy.bytes.begin}); }
 
   Loop& loop_;

@@ -12,6 +12,9 @@ constexpr double kFading = 1 - 1.0 / 64;
 /// save.
 constexpr double kHighestReturnRate = 0.3;
 
+/// About so many hits in the LineCache cost as much as loading a block.
+constexpr int kLineHitsPerLoad = 32;
+
 constexpr size_t kMaxBytes = 1 << 20;
 constexpr size_t kOverheadBytes = 192;  // For each part.
 constexpr size_t kMaxRequests = 256;
@@ -40,6 +43,12 @@ bool PartPolicy::checkout_takes_part(BlockId block, uint32_t bytes) {
   stats.returns *= kFading;
   misses.is_on_trial = true;
   return true;
+}
+
+bool PartPolicy::checkout_takes_line(BlockId block) {
+  uint8_t& hits = misses_[block].line_hits;
+  hits = (hits + 1) % kLineHitsPerLoad;
+  return hits != 0;
 }
 
 PartPolicy::ArrayStats& PartPolicy::stats_of(BlockId block) {

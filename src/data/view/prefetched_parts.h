@@ -35,6 +35,9 @@ class PartPolicy {
   /// such an array even the first miss fetches the whole block. A sample of its blocks is still
   /// fetched in parts, to measure whether the program keeps returning.
   bool checkout_takes_part(BlockId block, uint32_t bytes);
+  /// For a checkout whose bytes are in the LineCache. That is far cheaper than a round trip, but
+  /// far dearer than a hit, so a block that gets many of these is fetched whole too.
+  bool checkout_takes_line(BlockId block);
   /// Notes that a prefetched part was dropped unread. That counts against fetching parts as much as
   /// a second miss of the block does.
   void note_unused(BlockId block) { stats_of(block).returns += 1; }
@@ -48,6 +51,7 @@ class PartPolicy {
     uint32_t spent_bytes = 0;
     /// A checkout fetched a part of the block, and no checkout has missed the block since.
     bool is_on_trial = false;
+    uint8_t line_hits = 0;
   };
   /// For one array: how many recent checkouts fetched a part (`trials`), and how many of their
   /// blocks were missed again (`returns`). Both counts decay with each new trial.

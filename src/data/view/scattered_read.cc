@@ -57,13 +57,23 @@ ScatteredReads::ScatteredReads(Context& context, Peers& peers, Fetcher& fetcher,
       turn_(context.loop) {}
 
 /// The replica to ask, or none if the block should come through the View.
-WorkerId ScatteredReads::part_source(BlockId block, size_t bytes) {
-  if (!view_.must_fetch_committed(block) || view_.sharing().is_cached_near(block))
+WorkerId ScatteredReads::part_source(Segments segments) {
+  const BlockId block = segments[0].block;
+  const auto is_committed = [&](const WantedBytes& segment) {
+    return view_.must_fetch_committed(block, segment.bytes);
+  };
+  if (!view_.must_fetch_committed(block) && !std::ranges::all_of(segments, is_committed))
     return WorkerId::none;
-  const bool is_small = bytes <= block_bytes_ / PartPolicy::kSmallCheckoutsPerBlock;
+  if (view_.sharing().is_cached_near(block)) return WorkerId::none;
+  const bool is_small = size_of(segments) <= block_bytes_ / PartPolicy::kSmallCheckoutsPerBlock;
   const bool saves_pages = is_small && block_bytes_ > kPageBytes;
   if (!saves_pages && view_.sharing().is_stored_near(block)) return WorkerId::none;
   return fetcher_.nearest_replica(block);
+}
+
+WorkerId ScatteredReads::part_source(BlockId block, Interval bytes) {
+  const WantedBytes segment{block, bytes};
+  return part_source({&segment, 1});
 }
 
 // ---- Copies
@@ -128,7 +138,7 @@ Task<> ScatteredReads::copy(std::vector<WantedBytes> wanted) {
   for (const Segments segments : blocks) {
     if (turn_.is_over()) co_await turn_.yield();
     const BlockId block = segments[0].block;
-    const WorkerId replica = spread(block, part_source(block, size_of(segments)), blocks_asked);
+    const WorkerId replica = spread(block, part_source(segments), blocks_asked);
     const IntervalSet bytes = replica == WorkerId::none ? IntervalSet() : bytes_of(segments);
     bool ends_burst = false;
     if (replica == WorkerId::none || !policy_.copy_takes_part(block, bytes, blocks.size())) {
@@ -214,19 +224,25 @@ Task<> ScatteredReads::copy_parts(Batch batch) {
 // ---- Checkouts
 
 bool ScatteredReads::checkout_takes_part(BlockId block, Interval bytes) {
-  if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block);
-  if (lines_.contains(block, bytes)) return view_.must_fetch_committed(block);
-  return part_source(block, bytes.size()) != WorkerId::none &&
+  if (prefetched_.find(block, bytes) != nullptr) return view_.must_fetch_committed(block, bytes);
+  if (lines_.contains(block, bytes))
+    return view_.must_fetch_committed(block, bytes) && policy_.checkout_takes_line(block);
+  return part_source(block, bytes) != WorkerId::none &&
          policy_.checkout_takes_part(block, bytes.size());
 }
 
 bool ScatteredReads::prefetch_part(BlockId block, Interval bytes) {
   prefetched_.drop(block);
-  const WorkerId replica =
-      prefetched_.is_busy() ? WorkerId::none : part_source(block, bytes.size());
+  const WorkerId replica = prefetched_.is_busy() ? WorkerId::none : part_source(block, bytes);
   if (replica == WorkerId::none || !policy_.checkout_takes_part(block, bytes.size())) return false;
   prefetched_.start(block, bytes, replica);
   return true;
+}
+
+bool ScatteredReads::start_part(BlockId block, Interval bytes) {
+  if (prefetched_.find(block, bytes) != nullptr || lines_.contains(block, bytes))
+    return checkout_takes_part(block, bytes);
+  return prefetch_part(block, bytes);
 }
 
 bool ScatteredReads::has_part(BlockId block, Interval bytes) const {
@@ -236,8 +252,6 @@ bool ScatteredReads::has_part(BlockId block, Interval bytes) const {
 
 Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
   std::shared_ptr<PrefetchedParts::Part> prefetched = prefetched_.take(block, bytes);
-  const bool is_hit = !prefetched && lines_.contains(block, bytes);
-  context_.counters.add(is_hit ? Counter::read_hits_on_loop : Counter::read_misses);
   Task<std::vector<std::byte>> fetch =
       prefetched ? await_part(std::move(prefetched), bytes) : fetch_part(block, bytes);
   const std::vector<std::byte> part = co_await fetch;
@@ -245,7 +259,7 @@ Task<Pinned> ScatteredReads::pin_part(BlockId block, Interval bytes) {
     free_oldest_part();
     Pinned pinned = co_await view_.pin_without_loading(block);
     // Another thread may have written or loaded the block meanwhile.
-    if (view_.must_fetch_committed(block)) {
+    if (view_.must_fetch_committed(block, bytes)) {
       copy_changed_bytes(part.data(), {pinned.data() + bytes.begin, bytes.size()});
       part_entries_.push_back(block);
       co_return pinned;

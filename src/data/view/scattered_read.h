@@ -19,9 +19,10 @@ struct WantedBytes {
   std::byte* into = nullptr;
 };
 
-/// A block is read through the View if it is cached on this machine, or holds this worker's own
-/// writes, or if much is wanted of a block on this machine's disks. For any other block, the
-/// PartPolicy decides whether only a part is fetched. This object lives for one epoch, on the loop.
+/// A block is read through the View if it is cached on this machine, or this worker has written
+/// the wanted bytes, or if much is wanted of a block on this machine's disks. For any other block,
+/// the PartPolicy decides whether only a part is fetched. This object lives for one epoch, on the
+/// loop.
 class ScatteredReads {
  public:
   /// The most segments for one call of `copy`, which sorts them without yielding the loop.
@@ -44,8 +45,11 @@ class ScatteredReads {
 
   /// For a prefetch within one block. Returns false if the caller should load the whole block.
   bool prefetch_part(BlockId block, Interval bytes);
+  /// Like `checkout_takes_part`, for a write checkout. The part is fetched while that is claimed.
+  bool start_part(BlockId block, Interval bytes);
   /// Whether these bytes have been prefetched as a part, and a read of them would not wait.
   bool has_part(BlockId block, Interval bytes) const;
+  bool has_lines(BlockId block, Interval bytes) const { return lines_.contains(block, bytes); }
   /// Ends prefetching for this epoch.
   void close() { prefetched_.close(); }
 
@@ -58,7 +62,8 @@ class ScatteredReads {
     bool may_turn_elsewhere = false;
   };
 
-  WorkerId part_source(BlockId block, size_t bytes);
+  WorkerId part_source(Segments segments);
+  WorkerId part_source(BlockId block, Interval bytes);
   std::vector<Segments> sort_into_blocks(std::vector<WantedBytes>& wanted);
   WorkerId spread(BlockId block, WorkerId nearest, std::span<uint32_t> blocks_asked) const;
   Task<> copy_whole(Segments segments);

@@ -36,6 +36,10 @@ class View final : public CachedBlocks {
   bool must_fetch_committed(BlockId block) const {
     return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block);
   }
+  /// The same for some of its bytes. The worker may have written others.
+  bool must_fetch_committed(BlockId block, Interval bytes) const {
+    return !is_visible(block) && !is_loading(block) && !writer_.may_have_written(block, bytes);
+  }
   const MachineSharing& sharing() const { return sharing_; }
   bool is_loading(BlockId block) const { return loads_.contains(block); }
   /// Starts a load that somebody is about to wait for, if a frame can be had at once.

@@ -361,6 +361,14 @@ bool Writer::may_have_written(BlockId block) const {
   return (writes->touched & mask_of(block)) != 0;
 }
 
+bool Writer::may_have_written(BlockId block, Interval bytes) const {
+  if (!may_have_written(block)) return false;
+  const ExtentWrites* writes = extents_.peek(extent_of(block));
+  const uint32_t start = place_in_extent(block, block_bytes_).begin;
+  return writes == nullptr || !writes->written ||
+         writes->written->intersects({start + bytes.begin, start + bytes.end});
+}
+
 Writer::Watch::Watch(Writer& writer, BlockId block) : writer_(writer), block_(block) {
   EA_CHECK(writer.watches_.emplace(block, false).second);
 }

@@ -74,6 +74,8 @@ class Writer {
   IntervalSet unsent(BlockId block) const { return dirty_blocks_.unsent(block); }
   /// May give a false positive, since it does not wait for a record that is not in memory.
   bool may_have_written(BlockId block) const;
+  /// Likewise, and also if the extent has had too many writes to remember.
+  bool may_have_written(BlockId block, Interval bytes) const;
 
   /// Tells a load that its block was flushed or discarded while it ran, so that the result of
   /// `own_bytes` is out of date. A block has at most one Watch.

@@ -518,13 +518,14 @@ class Launcher final : public LedgerEnv, LedgerAgent::Workers {
     return true;
   }
 
-  /// Whether another root has swapped the record since it was read. A real root would then have
+  /// Whether another root has begun to swap the record that was read. A real root would then have
   /// lost its view change, and no worker would prepare for it.
   bool is_overtaken(const wire::LedgerRecord& record) const {
     const LedgerBinding& binding = agent_->binding();
     return std::ranges::any_of(hosts_.names(), [&](const std::string& host) {
       const Member* member = hosts_.etcd().serving(host, host, binding.ledger);
-      const Entry* state = member == nullptr ? nullptr : member->files->applied;
+      if (member == nullptr) return false;
+      const Entry* state = member->leads() ? member->files->last : member->files->applied;
       return state != nullptr && state->record &&
              state->record->commit_epoch() > record.commit_epoch();
     });

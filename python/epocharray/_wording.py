@@ -31,7 +31,8 @@ _OPTION = re.compile(r"""(?<![^\s(])--(?P<name>[A-Za-z][\w-]*)(?![\w-]|\.\w)
 
 def with_arguments(message: str, call: str, has_job: bool) -> str:
     """`--velocity 0` becomes `velocity=0`. Other words with dashes may be the user's, and stay."""
-    known = {*_FLAGS, *_COLUMNS, *_SETTINGS, *_OF_MESHES, *(() if has_job else _OF_CLUSTER)}
+    known = {*_FLAGS, *_COLUMNS, *_SETTINGS, *_OF_MESHES, *_OF_CLUSTER}
+    known -= set(_OF_CLUSTER if has_job else ())
 
     def argument(found: "re.Match[str]") -> str:
         name, value = found["name"], found["value"]

@@ -21,6 +21,8 @@ IN_BOX = ("--box", "2,1.5,1.25")
 ONE = ("--workers", 1, "--threads", 1, "--cache", "64MiB")
 # A mesh of 48 cells then takes three passes, as one of thousands does in a large cache.
 TINY_CACHES = ("--workers", 3, "--threads", 2, "--cache", "1MiB", "--block-size", "4KiB")
+PROGRAM = sys.executable, ROOT / "tests/python/meshes.py"
+ENV = {"PYTHONPATH": f"{BUILD}/python:{ROOT}/tests/cluster", "OPENBLAS_NUM_THREADS": "1"}
 LPT = (
     "generate",
     "lpt",
@@ -366,10 +368,16 @@ def test_a_spectrum_on_several_hosts(start, make_hosts, points):
 
 
 def test_the_calls_of_python(start, folder, points):
-    program = sys.executable, ROOT / "tests/python/meshes.py"
-    env = {"PYTHONPATH": f"{BUILD}/python:{ROOT}/tests/cluster", "OPENBLAS_NUM_THREADS": "1"}
-    start("run", *TINY_CACHES, "--dir", "store", "--", *program, "in_a_job", env=env).succeeds()
-    subprocess.run([*program, "without_a_job"], cwd=folder, check=True, env=os.environ | env)
+    start("run", *TINY_CACHES, "--dir", "store", "--", *PROGRAM, "in_a_job", env=ENV).succeeds()
+    subprocess.run([*PROGRAM, "without_a_job"], cwd=folder, check=True, env=os.environ | ENV)
+
+
+def test_a_transform_in_python_outlasts_lost_machines(start, folder, points):
+    cluster = "--threads", 1, "--cache", "2MiB", "--block-size", "16KiB", "--max-restarts", 100
+    job = start("run", *cluster, "--dir", "store", "--", *PROGRAM, "there_and_back", env=ENV)
+    strike_until_it_ends(job, folder / "store")
+    expected = oracle.deposit(points["position"], points["mass"], BOX, 80)
+    assert_allclose(np.load(folder / "back.npy"), expected, rtol=1e-12, atol=1e-10)
 
 
 def test_outputs_with_other_settings_can_be_read_as_one_table(start, folder, points):

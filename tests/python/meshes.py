@@ -69,6 +69,12 @@ def in_a_job():
     assert ea.power(job, particles, 8, redshift_space="z").unit == "Mpc/h"
 
 
+def there_and_back():
+    job = ea.join()
+    waves = ea.fft(job, ea.deposit(job, "in.npy", 80, box=BOX), real=True)
+    ea.export(ea.fft(job, waves, real=True, inverse=True), "back.npy")
+
+
 def without_a_job():
     points, small = np.load("in.npy"), {"workers": 1, "threads": 1}
     mesh = ea.deposit(points["position"], 12, box=BOX, weight=points["w"], scheme="tsc", **small)

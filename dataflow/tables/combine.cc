@@ -251,7 +251,6 @@ void merge_header(const std::string& origin, TableHeader header, TableReader& wh
   header.run = whole.header.run;
   if (header.lost_softening.empty()) header.lost_softening = whole.header.lost_softening;
   header.left_out = whole.header.left_out;
-  if (header.settings != whole.header.settings) header.settings = whole.header.settings = {};
   header.has_unread_names = whole.header.has_unread_names;
   std::erase_if(whole.header.settings, [&](const auto& setting) {
     return std::ranges::find(header.settings, setting) == header.settings.end();

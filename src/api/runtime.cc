@@ -174,6 +174,8 @@ Runtime::~Runtime() {
 void Runtime::run(Task<> task, Call& call, monitoring::Use use) {
   if (interrupted_) heed_interruption();
   const bool is_checkout = use == monitoring::Use::reads || use == monitoring::Use::writes;
+  std::optional<RealLoop::Seat> seat;
+  if (is_checkout && !SaveGate::is_saver()) seat.emplace(loop_);
   std::optional<Time> blocked_at;
   const bool has_begun = !SaveGate::is_saver() && loop_.try_enter([&] {
     calls_.spawn(std::move(task));
@@ -189,6 +191,8 @@ void Runtime::run(Task<> task, Call& call, monitoring::Use use) {
     call.waits_on = &loop_;
     hand_over(task, call);
   }
+  if (seat && blocked_at) seat->wait_for(call.ended);
+  seat.reset();
   if (blocked_at) block_on(call.ended);
   const Duration waited = blocked_at ? loop_.now() - *blocked_at : Duration::zero();
   if (blocked_at) recorder_->add_wait(use, waited);

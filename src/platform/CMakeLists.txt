@@ -2,7 +2,8 @@ ea_library(platform
   SOURCES disk/contiguous_area.cc disk/closed_on_fork.cc disk/data_folder.cc disk/disk_call.cc disk/file_disk.cc
           disk/other_writers.cc disk/posix_folder.cc disk/process_memory.cc disk/thread_engine.cc
           disk/uring_engine.cc loop/combining_lock.cc
-          loop/idle_cores.cc loop/latch.cc loop/real_loop.cc tcp/address.cc tcp/client.cc
+          loop/idle_cores.cc loop/latch.cc loop/real_loop.cc loop/watch.cc
+          tcp/address.cc tcp/client.cc
           tcp/connection.cc tcp/dialer.cc tcp/frame_signer.cc tcp/framing.cc tcp/handshake.cc
           tcp/incoming.cc tcp/outgoing.cc tcp/round_trip.cc tcp/send_queue.cc tcp/server.cc
           tcp/socket.cc

@@ -35,7 +35,8 @@ if(NOT EPOCHARRAY_SANITIZE STREQUAL "thread") # These are long, and have one thr
   ea_test(store_crash_test COMPUTES SHARDS 3 SOURCES storage/store/crash_test.cc
           storage/store/workload.cc DEPENDS ea_store ea_sim)
 endif()
-ea_test(tcp_test SOURCES platform/tcp/calls_test.cc platform/tcp/connections_test.cc
+ea_test(tcp_test SOURCES platform/loop/desk_test.cc
+        platform/tcp/calls_test.cc platform/tcp/connections_test.cc
         platform/tcp/framing_test.cc platform/tcp/segments.cc platform/udp/small_reads_test.cc
         platform/tcp/hidden_ports.cc platform/tcp/names_test.cc
         platform/tcp/unproven_sockets_test.cc DEPENDS ea_platform)

@@ -18,6 +18,8 @@ class io_context;
 
 namespace epocharray {
 
+class RealLoop;
+
 /// Plain data that is safe to hand between threads. The caller keeps the memory of the buffers
 /// alive.
 struct DiskCall {
@@ -58,8 +60,8 @@ void perform_blocking(DiskCall& call);
 /// Runs calls without making its caller wait. Its methods may be called from any thread.
 class DiskEngine {
  public:
-  /// Called on the context's thread, without the loop's lock. A last call may come after
-  /// `stop`.
+  /// Called on the context's thread or at a desk, without the loop's lock. A last call may come
+  /// after `stop`.
   using Finished = std::function<void(std::span<DiskCall* const>)>;
 
   virtual ~DiskEngine() = default;
@@ -74,9 +76,11 @@ std::shared_ptr<DiskEngine> make_thread_engine(boost::asio::io_context& context,
                                                DiskEngine::Finished finished, size_t max_threads);
 
 /// Null where io_uring is missing or forbidden. It takes reads, writes and syncs of direct files,
-/// at most `depth` at a time, and only on the context's thread: the kernel ties a request to the
-/// thread that made it. It reports a short transfer as `std::errc::interrupted`.
-std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
-                                              DiskEngine::Finished finished, size_t depth);
+/// at most `depth` at a time. The kernel ties a request to the thread that made it, so only that
+/// I/O thread may start calls. With `is_for_desk` a thread at a Desk starts them, and takes their
+/// ends while it sits there. It reports a short transfer as `std::errc::interrupted`.
+std::shared_ptr<DiskEngine> make_uring_engine(RealLoop& loop, size_t io_thread,
+                                              DiskEngine::Finished finished, size_t depth,
+                                              bool is_for_desk = false);
 
 }  // namespace epocharray

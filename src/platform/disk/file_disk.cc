@@ -27,6 +27,8 @@ using Done = std::function<void(std::error_code)>;
 constexpr auto kStopLimit = std::chrono::seconds(2);
 /// The depth of the third queue, which holds the few syncs and changes of a file's size.
 constexpr size_t kOtherDepth = 4;
+/// How many reads a thread of the program starts at its desk. More gain by an I/O thread's merging.
+constexpr size_t kDeskDepth = 4;
 /// How many of the newest waiting calls a request is tried against for a merge.
 constexpr size_t kMergeWindow = 64;
 /// The worker counts as reading for this long after a read.
@@ -45,7 +47,8 @@ struct MergedCall : DiskCall {
   bool is_foreign = false;             ///< A read of another worker's file.
   Time queued_at{};
   Time started_at{};
-  bool runs_alone = false;  ///< No other call on our own files may be under way beside it.
+  std::optional<size_t> desk;  ///< Where it is to start, unless an I/O thread comes first.
+  bool runs_alone = false;     ///< No other call on our own files may be under way beside it.
 };
 
 /// Reads, writes and all other calls each have a queue, so that no kind waits behind another.
@@ -64,6 +67,11 @@ struct Channel {
   std::array<size_t, kQueues> under_way{};
   uint64_t write_bytes_under_way = 0;
   uint64_t write_window_bytes = UINT64_MAX;  ///< See FileDiskOptions. The first write bounds it.
+};
+
+/// The reads that a thread of the program starts itself, and waits for.
+struct DeskChannel : Channel {
+  bool is_refused = false;  ///< It could get no engine.
 };
 
 size_t queue_number(Kind kind) { return kind == Kind::read ? 0 : kind == Kind::write ? 1 : 2; }
@@ -93,15 +101,14 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   void start_engines() {
     const size_t depth = 2 * options_.depth + kOtherDepth;
-    const bool may_use_uring =
-        options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr;
     for (size_t index = 0; index < channels_.size(); ++index) {
       const auto finished = [weak = weak_from_this(), index](std::span<DiskCall* const> calls) {
         if (const auto self = weak.lock()) self->poll(self->channels_[index], calls);
       };
       Channel& channel = channels_[index];
       channel.threads = make_thread_engine(loop_.context(index), finished, depth);
-      if (may_use_uring) channel.uring = make_uring_engine(loop_.context(index), finished, depth);
+      if (options_.io_uring && std::getenv("EPOCHARRAY_NO_IO_URING") == nullptr)
+        channel.uring = make_uring_engine(loop_, index, finished, depth);
     }
   }
 
@@ -170,11 +177,13 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
       is_closed_ = true;
     }
     bool have_stopped = true;
-    for (const Channel& channel : channels_) {
+    const auto stop = [&](const Channel& channel) {
       for (DiskEngine* engine : {channel.uring.get(), channel.threads.get()}) {
         if (engine != nullptr) have_stopped &= engine->stop(have_stopped ? kStopLimit : 0s);
       }
-    }
+    };
+    std::ranges::for_each(channels_, stop);
+    std::ranges::for_each(desks_, stop);
     if (have_stopped) {
       calls_.clear();
       folder_.reset();
@@ -199,16 +208,31 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     append(call, DiskRequest{}, std::move(done));
   }
 
-  MergedCall& add_call(Kind kind) {
+  MergedCall& add_call(Kind kind, std::optional<size_t> desk = std::nullopt) {
     MergedCall& call = calls_.emplace_back();
     call.position = std::prev(calls_.end());
     call.kind = kind;
+    call.desk = desk;
     if (kind == Kind::write) call.queued_at = loop_.now();
     queue_of(kind).waiting.push_back(&call);
-    if (const auto index = choose_channel(queue_number(kind))) {
+    if (desk) {
+      loop_.after_unlock([self = shared_from_this(), desk] { self->poll_at_desk(*desk, {}); });
+    } else if (const auto index = choose_channel(queue_number(kind))) {
       loop_.after_unlock([self = shared_from_this(), index] { self->post_poll(*index); });
     }
     return call;
+  }
+
+  /// The desk whose thread will wait for this request, if it may start it too.
+  std::optional<size_t> desk_for(const DiskRequest& request) {
+    const std::optional<size_t> desk = loop_.desk_of_turn();
+    if (!desk || request.kind != Kind::read || !request.buffer || !file_of(request).is_direct ||
+        !channels_[0].uring)
+      return std::nullopt;
+    const std::deque<MergedCall*>& waiting = queue_of(Kind::read).waiting;
+    const bool is_next = waiting.empty() || waiting.back()->desk == desk;
+    return is_next && waiting.size() < kDeskDepth && !desks_[*desk].is_refused ? desk
+                                                                               : std::nullopt;
   }
 
   /// A queued call starts when an I/O thread next polls the queues, which leaves time for adjacent
@@ -235,7 +259,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
   }
 
   MergedCall& add_call(const DiskRequest& request) {
-    MergedCall& call = add_call(request.kind);
+    MergedCall& call = add_call(request.kind, desk_for(request));
     call.descriptor = file_of(request).descriptor.get();
     call.is_direct = file_of(request).is_direct;
     call.is_foreign = request.foreign_file != nullptr;
@@ -311,22 +335,43 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     std::unique_lock lock(mutex_);
     if (is_closed_) return;
     if (finished.empty()) is_poll_posted_ = false;
-    DiskCalls ended;
-    for (DiskCall* call : finished) {
-      if (retire(channel, *static_cast<MergedCall*>(call))) ended.push_back(call);
-    }
+    const DiskCalls ended = retire(channel, finished);
     const Batch batch = take_waiting(channel);
     lock.unlock();
+    carry_out(channel, batch, ended);
+  }
 
-    if (batch.next_channel) post_poll(*batch.next_channel);
-    if (!batch.for_uring.empty()) channel.uring->start(batch.for_uring);
-    if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
-    if (ended.empty()) return;
-    loop_.dispatch([self = shared_from_this(), ended = std::move(ended)] {
-      for (DiskCall* call : ended) {
-        if (!self->is_closed_) self->report(*static_cast<MergedCall*>(call));
-      }
-    });
+  /// Like `poll`, for a desk. Its thread calls it with nothing `finished`, to start its reads. All
+  /// else that can start is left to an I/O thread.
+  void poll_at_desk(size_t desk, std::span<DiskCall* const> finished) {
+    std::unique_lock lock(mutex_);
+    if (is_closed_) return;
+    DeskChannel& channel = desks_[desk];
+    const DiskCalls ended = retire(channel, finished);
+    Batch batch;
+    const size_t reads = queue_number(Kind::read);
+    Queue& queue = queues_[reads];
+    while (finished.empty() && channel.under_way[reads] < kDeskDepth && may_start_next(queue) &&
+           queue.waiting.front()->desk == desk && has_engine(desk) && give_bounce_buffer(queue)) {
+      take_next(channel, reads, batch);
+    }
+    for (size_t number = 0; number < kQueues && !batch.next_channel; ++number) {
+      if (may_start_next(queues_[number])) batch.next_channel = choose_channel(number);
+    }
+    lock.unlock();
+    carry_out(channel, batch, ended);
+  }
+
+  bool has_engine(size_t desk) {
+    DeskChannel& channel = desks_[desk];
+    if (channel.uring || channel.is_refused) return !channel.is_refused;
+    const auto finished = [weak = weak_from_this(), desk](std::span<DiskCall* const> calls) {
+      if (const auto self = weak.lock()) self->poll_at_desk(desk, calls);
+    };
+    channel.uring = make_uring_engine(loop_, desk % channels_.size(), finished, kDeskDepth,
+                                      /*is_for_desk=*/true);
+    channel.is_refused = channel.uring == nullptr;
+    return !channel.is_refused;
   }
 
   struct Batch {
@@ -340,23 +385,40 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     for (size_t number = 0; number < kQueues; ++number) {
       Queue& queue = queues_[number];
       while (!is_full(channel, number) && may_start_next(queue) && give_bounce_buffer(queue)) {
-        MergedCall* call = queue.waiting.front();
-        queue.waiting.pop_front();
-        own_calls_under_way_ += call->is_foreign ? 0 : 1;
-        is_one_running_alone_ = call->runs_alone;
-        const bool suits_uring =
-            call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
-        const bool is_second_try = static_cast<bool>(call->error);
-        const bool uses_uring = channel.uring && suits_uring && !is_second_try;
-        (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
-        ++channel.under_way[number];
-        if (call->kind == Kind::write) begin_write(channel, *call);
+        take_next(channel, number, batch);
       }
       if (is_full(channel, number) && may_start_next(queue) && !batch.next_channel) {
         batch.next_channel = choose_channel(number);
       }
     }
     return batch;
+  }
+
+  void take_next(Channel& channel, size_t number, Batch& batch) {
+    MergedCall* call = queues_[number].waiting.front();
+    queues_[number].waiting.pop_front();
+    call->desk.reset();
+    own_calls_under_way_ += call->is_foreign ? 0 : 1;
+    is_one_running_alone_ = call->runs_alone;
+    const bool suits_uring = call->is_direct && (!call->pieces.empty() || call->kind == Kind::sync);
+    const bool is_second_try = static_cast<bool>(call->error);
+    const bool uses_uring = channel.uring && suits_uring && !is_second_try;
+    (uses_uring ? batch.for_uring : batch.for_threads).push_back(call);
+    ++channel.under_way[number];
+    if (call->kind == Kind::write) begin_write(channel, *call);
+  }
+
+  /// Without the mutex.
+  void carry_out(Channel& channel, const Batch& batch, const DiskCalls& ended) {
+    if (batch.next_channel) post_poll(*batch.next_channel);
+    if (!batch.for_uring.empty()) channel.uring->start(batch.for_uring);
+    if (!batch.for_threads.empty()) channel.threads->start(batch.for_threads);
+    if (ended.empty()) return;
+    loop_.dispatch([self = shared_from_this(), ended] {
+      for (DiskCall* call : ended) {
+        if (!self->is_closed_) self->report(*static_cast<MergedCall*>(call));
+      }
+    });
   }
 
   void begin_write(Channel& channel, MergedCall& call) const {
@@ -408,6 +470,15 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
     return false;
   }
 
+  /// Returns those that need not be made again.
+  DiskCalls retire(Channel& channel, std::span<DiskCall* const> finished) {
+    DiskCalls ended;
+    for (DiskCall* call : finished) {
+      if (retire(channel, *static_cast<MergedCall*>(call))) ended.push_back(call);
+    }
+    return ended;
+  }
+
   /// False if the call has to be made again.
   bool retire(Channel& channel, MergedCall& call) {
     Queue& queue = queue_of(call.kind);
@@ -452,6 +523,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   std::mutex mutex_;  // For what follows, and for the calls that are waiting.
   std::vector<Channel> channels_;
+  std::array<DeskChannel, Desk::kCount> desks_;
   std::array<Queue, kQueues> queues_;
   size_t own_calls_under_way_ = 0;
   bool is_one_running_alone_ = false;

@@ -3,25 +3,33 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <utility>
 
 #include "platform/disk/disk_call.h"
+#include "platform/loop/real_loop.h"
 
 namespace epocharray {
 namespace {
 
 using Kind = DiskRequest::Kind;
-using Watcher = boost::asio::posix::stream_descriptor;
 
 class UringEngine final : public DiskEngine, public std::enable_shared_from_this<UringEngine> {
  public:
-  UringEngine(boost::asio::io_context& context, Finished finished, const io_uring& ring)
-      : finished_(std::move(finished)), ring_(ring), readiness_(context, ring.ring_fd) {}
-  ~UringEngine() override { io_uring_queue_exit(&ring_); }
+  UringEngine(std::shared_ptr<Watch> watch, Finished finished, const io_uring& ring)
+      : finished_(std::move(finished)), ring_(ring), watch_(std::move(watch)) {}
+  ~UringEngine() override {
+    watch_->stop();
+    io_uring_queue_exit(&ring_);
+  }
+
+  void open() {
+    watch_->set_handler([weak = weak_from_this()](Watch::Event) {
+      if (const auto self = weak.lock()) self->report();
+    });
+  }
 
   void start(std::span<DiskCall* const> calls) override {
     const std::lock_guard lock(mutex_);
@@ -33,13 +41,14 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
       EA_CHECK(result >= 0 || result == -EINTR || result == -EAGAIN || result == -ENOMEM);
       if (result <= 0) std::this_thread::yield();
     }
-    await_completions();
+    watch_->borrow();
+    watch_->arm(Watch::Event::readable);
   }
 
   bool stop(std::chrono::milliseconds limit) override {
     const std::lock_guard lock(mutex_);
     stopped_ = true;
-    readiness_.release();
+    watch_->stop();
     const auto deadline = std::chrono::steady_clock::now() + limit;
     for (reap(); under_way_ > 0 && std::chrono::steady_clock::now() < deadline; reap()) {
       constexpr int kPollMs = 10;
@@ -70,7 +79,7 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
     return {result < 0 ? -result : 0, std::generic_category()};
   }
 
-  /// These two need the lock.
+  /// Needs the lock.
   DiskCalls reap() {
     DiskCalls done;
     for (io_uring_cqe* entry = nullptr; io_uring_peek_cqe(&ring_, &entry) == 0; --under_way_) {
@@ -82,36 +91,32 @@ class UringEngine final : public DiskEngine, public std::enable_shared_from_this
     return done;
   }
 
-  void await_completions() {
-    if (under_way_ == 0 || std::exchange(is_awaiting_, true)) return;
-    readiness_.async_wait(Watcher::wait_read, [self = shared_from_this()](auto /*error*/) {
-      std::unique_lock lock(self->mutex_);
-      if (self->stopped_) return;
-      self->is_awaiting_ = false;
-      const DiskCalls done = self->reap();
-      self->await_completions();
-      lock.unlock();
-      if (!done.empty()) self->finished_(done);
-    });
+  void report() {
+    std::unique_lock lock(mutex_);
+    if (stopped_) return;
+    const DiskCalls done = reap();
+    if (under_way_ > 0) watch_->arm(Watch::Event::readable);
+    lock.unlock();
+    if (!done.empty()) finished_(done);
   }
 
   const Finished finished_;
   std::mutex mutex_;
   io_uring ring_;
-  Watcher readiness_;  ///< Borrows the ring's descriptor, until `stop`.
+  const std::shared_ptr<Watch> watch_;
   size_t under_way_ = 0;
-  bool is_awaiting_ = false;
   bool stopped_ = false;
 };
 
 }  // namespace
 
-std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
-                                              DiskEngine::Finished finished, size_t depth) {
+std::shared_ptr<DiskEngine> make_uring_engine(RealLoop& loop, size_t io_thread,
+                                              DiskEngine::Finished finished, size_t depth,
+                                              bool is_for_desk) {
   io_uring ring{};
-  // The loop's thread is never long without a system call, so a completion need not interrupt it.
+  // An I/O thread is never long without a system call, so a completion need not interrupt it.
   // That flag came with Linux 5.19.
-  if (io_uring_queue_init(depth, &ring, IORING_SETUP_COOP_TASKRUN) != 0 &&
+  if (io_uring_queue_init(depth, &ring, is_for_desk ? 0 : IORING_SETUP_COOP_TASKRUN) != 0 &&
       io_uring_queue_init(depth, &ring, 0) != 0) {
     return nullptr;
   }
@@ -119,11 +124,18 @@ std::shared_ptr<DiskEngine> make_uring_engine(boost::asio::io_context& context,
   // process.
   const bool is_recent = (ring.features & IORING_FEAT_NATIVE_WORKERS) != 0;
   // A seccomp filter may allow a ring's setup, but not its use.
-  if (!is_recent || syscall(SYS_io_uring_enter, ring.ring_fd, 0, 0, 0, nullptr, size_t{0}) < 0) {
-    io_uring_queue_exit(&ring);
-    return nullptr;
+  if (is_recent && syscall(SYS_io_uring_enter, ring.ring_fd, 0, 0, 0, nullptr, size_t{0}) >= 0) {
+    try {
+      auto engine = std::make_shared<UringEngine>(loop.watch(ring.ring_fd, io_thread),
+                                                  std::move(finished), ring);
+      engine->open();
+      return engine;
+    } catch (const std::system_error&) {
+      // The threads' engine needs no watch.
+    }
   }
-  return std::make_shared<UringEngine>(context, std::move(finished), ring);
+  io_uring_queue_exit(&ring);
+  return nullptr;
 }
 
 }  // namespace epocharray

@@ -1,6 +1,7 @@
 #include "platform/loop/latch.h"
 
 #include <linux/futex.h>
+#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,7 +12,9 @@ namespace epocharray {
 /// The latch may be gone by the time of the system call, which uses only its address. At worst that
 /// wakes a later sleeper at the same address in vain, as users of futexes must expect.
 void Latch::open() {
-  if (state_.exchange(kOpen) == kSleptOn) syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
+  const uint32_t before = state_.exchange(kOpen);
+  if (before == kSleptOn) syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, 1);
+  if (before >= kPolledOn) eventfd_write(static_cast<int>(before - kPolledOn), 1);
 }
 
 bool Latch::spin_for(Duration limit) const {

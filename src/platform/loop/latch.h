@@ -26,8 +26,20 @@ class Latch {
   bool wait_for(Duration limit);
   void wait();
 
+  /// For a waiter that sleeps in `poll`. Between these two calls, `open` writes to the eventfd
+  /// `bell`. The first returns false, and needs no second, if the latch is open.
+  bool begin_polling(int bell) {
+    uint32_t seen = kClosed;
+    return state_.compare_exchange_strong(seen, kPolledOn + bell);
+  }
+  void end_polling(int bell) {
+    uint32_t seen = kPolledOn + bell;
+    state_.compare_exchange_strong(seen, kClosed);
+  }
+
  private:
-  enum : uint32_t { kClosed, kSleptOn, kOpen };
+  /// The bell's descriptor is added to the last.
+  enum : uint32_t { kClosed, kSleptOn, kOpen, kPolledOn };
   std::atomic<uint32_t> state_ = kClosed;
 };
 

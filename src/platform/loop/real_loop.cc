@@ -1,10 +1,10 @@
 #include "platform/loop/real_loop.h"
 
-#include <absl/container/inlined_vector.h>
 #include <pthread.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/intrusive/set.hpp>
@@ -32,6 +32,9 @@ constexpr Duration kSpinAfterWait = std::chrono::milliseconds(1);
 /// Most turns of other threads are over sooner than a sleep and its wake-up would be.
 constexpr Duration kSpinForTurn = std::chrono::microseconds(20);
 
+/// A longer wait gains nothing by a desk, and its thread may have to look out for interruptions.
+constexpr Duration kLongestWaitAtDesk = std::chrono::milliseconds(50);
+
 /// Offloading costs about a microsecond, and so does a checksum of this many bytes.
 constexpr size_t kLeastOffloadedBytes = 16 << 10;
 /// How many pieces of offloaded work one thread takes in a round. Waking a helper costs about as
@@ -50,6 +53,8 @@ thread_local const RealLoop* t_loop = nullptr;
 thread_local size_t t_io_thread = 0;
 /// Whether this thread has nothing else to do: it is an I/O thread, or is about to sleep.
 thread_local bool t_takes_bulk_work = false;
+/// For a thread of the program, that ends when this opens.
+thread_local const Latch* t_awaited = nullptr;
 
 struct Timer final : Pending,
                      Recycled,
@@ -174,9 +179,20 @@ uint64_t fresh_seed() {
 
 struct RealLoop::State {
   struct IoThread {
+    ~IoThread() { poller_readiness.release(); }
+
+    void await_poller() {
+      poller_readiness.async_wait(poller_readiness.wait_read, [this](auto /*error*/) {
+        poller->run_ready();
+        await_poller();
+      });
+    }
+
     /// The hint says that one thread runs it. Asio still locks against the others that use it.
     asio::io_context context{1};
     asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
+    const std::shared_ptr<Poller> poller = std::make_shared<Poller>();
+    asio::posix::stream_descriptor poller_readiness{context, poller->descriptor()};
     std::jthread thread;
     std::atomic<bool> is_working = false;
     std::atomic<bool> is_asked_for_help = false;
@@ -219,6 +235,7 @@ void RealLoop::run(size_t io_thread) {
   t_loop = this;
   t_io_thread = io_thread;
   t_takes_bulk_work = true;
+  state_->io_threads[io_thread].await_poller();
   asio::io_context& own = context(io_thread);
   while (own.run_one() > 0) {
     Time last_event = now();
@@ -243,6 +260,46 @@ void RealLoop::help_until(const Latch& latch) {
   if (!latch.is_open() && has_deferred_) run_offloaded({});
   while (!latch.is_open() && !state_->shared_work.empty()) run_offloaded({});
   t_takes_bulk_work = false;
+}
+
+RealLoop::Seat::Seat(RealLoop& loop) : loop_(loop) {
+  thread_local size_t last_desk = 0;
+  for (size_t tried = 0; tried < Desk::kCount && Desk::own() == nullptr; ++tried) {
+    const size_t index = (last_desk + tried) % Desk::kCount;
+    if (!loop.desks_[index].try_sit()) continue;
+    desk_ = &loop.desks_[index];
+    last_desk = index;
+  }
+}
+
+void RealLoop::Seat::wait_for(Latch& latch) {
+  if (desk_ == nullptr || !desk_->has_borrowed()) return leave();
+  // A signal's handler may take any time, and nobody else would read what is borrowed.
+  const NoSignals no_signals;
+  const Time began = loop_.now();
+  const Time deadline = began + kLongestWaitAtDesk;
+  loop_.last_wait_.store(began, std::memory_order_relaxed);
+  t_awaited = &latch;
+  for (Time now = began; !latch.is_open() && now < deadline; now = loop_.now()) {
+    t_takes_bulk_work = true;
+    if (loop_.wants_helper()) loop_.run_offloaded({});
+    const bool stays_awake =
+        loop_.wants_helper() || (now < began + kSpinLimit && loop_.idle_cores_.exist());
+    if (!desk_->poll(latch, stays_awake ? Duration::zero() : deadline - now)) break;
+  }
+  t_takes_bulk_work = false;
+  t_awaited = nullptr;
+  leave();
+}
+
+std::optional<size_t> RealLoop::desk_of_turn() const {
+  if (desk_of_turn_ == nullptr) return std::nullopt;
+  EA_CHECK(std::ranges::any_of(desks_, [&](const Desk& own) { return &own == desk_of_turn_; }));
+  return desk_of_turn_ - desks_.data();
+}
+
+std::shared_ptr<Watch> RealLoop::watch(int descriptor, size_t io_thread) {
+  return Watch::make(state_->io_threads[io_thread].poller, descriptor);
 }
 
 void RealLoop::spin_on(const Latch& latch) {
@@ -350,6 +407,7 @@ void RealLoop::share_out_work(WorkList* share) {
 /// Ends a turn. `share` is as for `share_out_work`.
 void RealLoop::unlock(WorkList* share) {
   run_ready();
+  desk_of_turn_ = nullptr;  // The rest is for others.
   if (t_takes_bulk_work && has_deferred_) {
     has_deferred_ = false;
     wake(deferred_);
@@ -363,8 +421,10 @@ void RealLoop::unlock(WorkList* share) {
   const absl::InlinedVector<std::function<void()>, 4> actions(
       std::make_move_iterator(after_unlock_.begin()), std::make_move_iterator(after_unlock_.end()));
   after_unlock_.clear();
+  const auto to_borrow = std::exchange(to_borrow_, {});
   Recycler::use(nullptr);
   lock_.unlock();
+  for (const auto& watch : to_borrow) watch->borrow();
   for (const auto& action : actions) action();
 }
 
@@ -373,6 +433,7 @@ void RealLoop::run_offloaded(WorkList work) {
   State::IoThread* const own = own_io_thread() ? &state_->io_threads[t_io_thread] : nullptr;
   if (own != nullptr) own->is_working.store(true, std::memory_order_relaxed);
   for (int rounds = own != nullptr ? kRoundsOfIoThread : kRoundsOfOtherThread; rounds > 0;) {
+    if (t_awaited != nullptr && t_awaited->is_open()) t_takes_bulk_work = false;
     if (t_takes_bulk_work) state_->shared_work.take(work);
     if (t_takes_bulk_work ? !state_->shared_work.empty() : wants_helper()) ask_for_help();
     if (work.empty() && !wants_turn()) break;

@@ -1,6 +1,7 @@
 // The loop of a real worker.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
@@ -12,6 +13,7 @@
 #include "platform/loop/combining_lock.h"
 #include "platform/loop/idle_cores.h"
 #include "platform/loop/latch.h"
+#include "platform/loop/watch.h"
 
 namespace boost::asio {
 class io_context;
@@ -30,7 +32,8 @@ namespace epocharray {
 /// threads that take turns. An I/O thread is woken to help when more work is queued than one thread
 /// should take. A thread of the program sends its small messages itself. But it works on blocks,
 /// and runs tasks that are `InBackground`, only while it waits: the job waits for its computing,
-/// and an I/O thread may have a core of its own.
+/// and an I/O thread may have a core of its own. While it waits for a checkout it sits at a Desk,
+/// where it takes its own replies.
 ///
 /// `now` is CLOCK_BOOTTIME, which counts the time for which the host was suspended.
 class RealLoop final : public Loop {
@@ -52,6 +55,27 @@ class RealLoop final : public Loop {
     friend RealLoop;
     RealLoop& loop_;
     std::function<void()> action_;
+  };
+
+  /// While it lives, the calling thread sits at a desk, if one is free.
+  class Seat {
+   public:
+    explicit Seat(RealLoop& loop);
+    Seat(const Seat&) = delete;
+    Seat& operator=(const Seat&) = delete;
+    ~Seat() { leave(); }
+
+    /// Runs the handlers of what its turns have borrowed, and offloaded work, until the latch
+    /// opens. It gives up if it has borrowed nothing, or after a while. Then it leaves the desk.
+    void wait_for(Latch& latch);
+
+   private:
+    void leave() {
+      if (desk_ != nullptr) std::exchange(desk_, nullptr)->leave();
+    }
+
+    RealLoop& loop_;
+    Desk* desk_ = nullptr;
   };
 
   /// Starts the I/O threads, with all signals blocked in them. `cache_bytes` sizes the Recycler.
@@ -125,6 +149,15 @@ class RealLoop final : public Loop {
   size_t next_io_thread() { return io_threads_handed_out_++ % io_threads(); }
   /// The calling thread's index, if it is one of this loop's I/O threads.
   std::optional<size_t> own_io_thread() const;
+  /// Throws std::system_error.
+  std::shared_ptr<Watch> watch(int descriptor, size_t io_thread = 0);
+  /// On the loop: the number of the desk whose thread has begun this turn for its own ends. That
+  /// thread runs the turn's `after_unlock` actions.
+  std::optional<size_t> desk_of_turn() const;
+  /// On the loop: has that desk's thread borrow the watch, before it sends anything.
+  void borrow(Watch& watch) {
+    if (desk_of_turn_ != nullptr) to_borrow_.push_back(watch.shared_from_this());
+  }
 
  private:
   struct State;
@@ -136,6 +169,7 @@ class RealLoop final : public Loop {
   bool try_lock() {
     if (!lock_.try_lock()) return false;
     Recycler::use(&recycler_);
+    desk_of_turn_ = Desk::own();
     return true;
   }
   void delegate(std::function<void()> action);
@@ -156,6 +190,7 @@ class RealLoop final : public Loop {
   /// When a thread of the program last began to wait for the loop.
   std::atomic<Time> last_wait_{};
   boost::intrusive::list<EndOfTurn, boost::intrusive::constant_time_size<false>> end_of_turn_;
+  std::array<Desk, Desk::kCount> desks_;
   std::unique_ptr<State> state_;
 
   WorkList calls_;
@@ -164,6 +199,8 @@ class RealLoop final : public Loop {
   WaiterList deferred_;
   std::atomic<bool> has_deferred_ = false;  ///< For threads that don't hold the lock.
   std::vector<std::function<void()>> after_unlock_;
+  Desk* desk_of_turn_ = nullptr;
+  absl::InlinedVector<std::shared_ptr<Watch>, 2> to_borrow_;
   std::atomic<size_t> io_threads_handed_out_ = 0;
 };
 

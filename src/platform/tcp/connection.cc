@@ -92,7 +92,7 @@ void Connection::after_write() {
   unsent_.mark_sent(written_.bytes);
   if (!written_.blocked) return write_at_end_of_turn_.schedule();
   write_blocked_ = true;
-  socket_->when_after_turn(Socket::Event::writable, [this] {
+  socket_->when(Socket::Event::writable, [this] {
     write_blocked_ = false;
     write();
   });

@@ -87,6 +87,7 @@ std::unique_ptr<Pending> Outgoing::call(Packet request, Buffer reply_space,
   call->connection = this;
   call->id = ++last_call_;
   call->ticket = send(FrameKind::request, call->id, std::move(request));
+  if (is_open() && traffic_class() != TrafficClass::write) socket().borrow();
   call->reply_space = std::move(reply_space);
   call->done = std::move(done);
   calls_.emplace(call->id, call.get());

@@ -76,15 +76,11 @@ Progress progress_of(ssize_t result, std::span<const iovec> parts) {
 }  // namespace
 
 Socket::Socket(RealLoop& loop, int descriptor)
-    : loop_(&loop), watched_(std::in_place, loop.context()) {
-  boost::system::error_code error;
-  watched_->assign(descriptor, error);
-  if (!error) return;
-  ::close(descriptor);
-  throw_socket_error(error.value());
-}
+    : loop_(&loop), descriptor_(descriptor), watch_(loop.watch(descriptor)) {}
 
-Socket::~Socket() = default;
+Socket::~Socket() {
+  if (watch_) watch_->stop();
+}
 
 template <class T>
 void Socket::set_option(int level, int name, T value) {
@@ -272,14 +268,11 @@ Task<> Socket::write_all(std::span<const std::byte> bytes) {
   }
 }
 
-/// Asio destroys its handlers off the loop, so the callback is kept in the socket and not in the
+/// Handlers are destroyed off the loop, so the callback is kept in the socket and not in the
 /// handler.
-auto Socket::make_handler(Event event, std::function<void()> callback) {
-  const auto index = static_cast<size_t>(event);
-  EA_CHECK(!waiters_[index]);
-  waiters_[index] = std::move(callback);
-  return [&loop = *loop_, weak = weak_from_this(), index](boost::system::error_code = {}) {
-    loop.dispatch([weak, index] {
+auto Socket::make_handler() {
+  return [&loop = *loop_, weak = weak_from_this()](Event event) {
+    loop.dispatch([weak, index = static_cast<size_t>(event)] {
       std::function<void()> waiter;
       if (const auto socket = weak.lock()) waiter = std::exchange(socket->waiters_[index], nullptr);
       if (waiter) waiter();
@@ -287,22 +280,29 @@ auto Socket::make_handler(Event event, std::function<void()> callback) {
   };
 }
 
-void Socket::when(Event event, std::function<void()> callback) {
-  watched_->async_wait(event == Event::readable ? watched_->wait_read : watched_->wait_write,
-                       make_handler(event, std::move(callback)));
+void Socket::set_waiter(Event event, std::function<void()> callback) {
+  std::function<void()>& waiter = waiters_[static_cast<size_t>(event)];
+  EA_CHECK(!waiter);
+  waiter = std::move(callback);
+  if (watch_ && !watch_->has_handler()) watch_->set_handler(make_handler());
 }
 
-void Socket::when_after_turn(Event event, std::function<void()> callback) {
-  const auto type = event == Event::readable ? watched_->wait_read : watched_->wait_write;
-  loop_->after_unlock(
-      [self = shared_from_this(), type, handler = make_handler(event, std::move(callback))] {
-        self->watched_->async_wait(type, handler);
-      });
+void Socket::wake_soon(Event event) {
+  // Waking another thread is a system call.
+  loop_->after_unlock([&context = loop_->context(io_thread_), handler = make_handler(), event] {
+    boost::asio::post(context, std::bind_front(handler, event));
+  });
+}
+
+void Socket::when(Event event, std::function<void()> callback) {
+  set_waiter(event, std::move(callback));
+  if (!watch_) return wake_soon(event);
+  loop_->after_unlock([watch = watch_, event] { watch->arm(event); });
 }
 
 void Socket::when_readable(size_t bytes, std::function<void()> callback) {
   set_readable_at(bytes);
-  when_after_turn(Event::readable, std::move(callback));
+  when(Event::readable, std::move(callback));
 }
 
 void Socket::set_readable_at(size_t bytes) {
@@ -319,18 +319,19 @@ void Socket::move_to_next_io_thread() {
 
 void Socket::move_to(RealLoop& loop, size_t io_thread) {
   loop_ = &loop;
-  const int moved = watched_->release();
-  boost::system::error_code error;
-  watched_.emplace(loop.context(io_thread)).assign(moved, error);
-  if (error) ::close(moved);  // Every later call then fails, which closes the connection.
+  io_thread_ = io_thread;
+  if (!watch_) return;
+  std::exchange(watch_, nullptr)->stop();
+  try {
+    watch_ = loop.watch(descriptor(), io_thread);
+  } catch (const std::system_error&) {
+    close();  // Every later call then fails, which closes the connection.
+  }
 }
 
 void Socket::soon(Event event, std::function<void()> callback) {
-  // Waking another thread is a system call.
-  loop_->after_unlock(
-      [executor = watched_->get_executor(), handler = make_handler(event, std::move(callback))] {
-        boost::asio::post(executor, handler);
-      });
+  set_waiter(event, std::move(callback));
+  wake_soon(event);
 }
 
 Task<> Socket::until(Event event) {
@@ -351,8 +352,11 @@ Task<> Socket::until_connected() {
 void Socket::shut_down() { ::shutdown(descriptor(), SHUT_RDWR); }
 
 void Socket::close() {
-  boost::system::error_code ignored;
-  watched_->close(ignored);
+  if (watch_) std::exchange(watch_, nullptr)->stop();
+  descriptor_ = Descriptor();
+  for (const Event event : {Event::readable, Event::writable}) {
+    if (waiters_[static_cast<size_t>(event)]) wake_soon(event);
+  }
 }
 
 }  // namespace epocharray::tcp

@@ -4,7 +4,6 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
 #include <span>
 
 #include "io/network.h"
@@ -37,13 +36,13 @@ inline iovec iovec_of(std::span<const std::byte> bytes) {
   return {const_cast<std::byte*>(bytes.data()), bytes.size()};
 }
 
-/// A non-blocking TCP socket. Asio only tells when it is ready; the system calls are made here, so
+/// A non-blocking TCP socket. A Watch tells when it is ready; the system calls are made here, so
 /// an idle socket needs no buffer. Use it on the loop, except that one `read` and one `write` at a
 /// time may run on any thread.
 /// `read` and `write` return their errors. Everything else that can fail throws std::system_error.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
-  enum class Event : uint8_t { readable, writable };
+  using Event = Watch::Event;
 
   /// Returns at once. A failure to connect may also show in `until_connected`.
   static std::shared_ptr<Socket> connect(RealLoop& loop, const Endpoint& endpoint);
@@ -97,13 +96,15 @@ class Socket : public std::enable_shared_from_this<Socket> {
   /// Calls back when the event happens. Each event may have one waiter, which is not called after
   /// the socket's destruction.
   void when(Event event, std::function<void()> callback);
-  /// Like `when`, but makes its system call after the turn. `close` must not be used after this.
-  void when_after_turn(Event event, std::function<void()> callback);
-  /// Like `when_after_turn`, for when `bytes` have arrived in the kernel. It may call back sooner:
+  /// Like `when`, for when `bytes` have arrived in the kernel. It may call back sooner:
   /// on an error, or if the kernel has no room for that many.
   void when_readable(size_t bytes, std::function<void()> callback);
   /// Changes that number, also for a wait that has begun.
   void set_readable_at(size_t bytes);
+  /// For a socket on which a reply is due. See Watch::borrow.
+  void borrow() {
+    if (watch_) loop_->borrow(*watch_);
+  }
   void forget_waiters() { waiters_ = {}; }
   /// Hands the socket to another I/O thread, chosen round robin. The socket must have no waiters.
   void move_to_next_io_thread();
@@ -126,13 +127,15 @@ class Socket : public std::enable_shared_from_this<Socket> {
   template <class T>
   void set_option(int level, int name, T value);
   void delay_first_acks();
-  auto make_handler(Event event, std::function<void()> callback);
-  int descriptor() { return watched_->native_handle(); }
+  auto make_handler();
+  void set_waiter(Event event, std::function<void()> callback);
+  void wake_soon(Event event);
+  int descriptor() const { return descriptor_.get(); }
 
   RealLoop* loop_;
-  /// Never empty. Asio can give a descriptor another context only by making it anew.
-  std::optional<boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>>
-      watched_;
+  size_t io_thread_ = 0;
+  Descriptor descriptor_;
+  std::shared_ptr<Watch> watch_;  ///< Null once it is closed.
   std::array<std::function<void()>, 2> waiters_;
   bool is_corked_ = false;
   int readable_at_bytes_ = 1;

@@ -1,13 +1,12 @@
 #include "platform/udp/port.h"
 
-#include <poll.h>
-#include <sys/eventfd.h>
+#include <absl/container/inlined_vector.h>
 #include <sys/socket.h>
 
-#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <system_error>
 
-#include "base/threads.h"
+#include "base/files.h"
 #include "platform/tcp/address.h"
 
 namespace epocharray::udp {
@@ -47,27 +46,74 @@ mmsghdr message_of(Endpoint& peer, size_t peer_bytes, iovec& bytes) {
 
 }  // namespace
 
+/// The part of a Port that works without the loop's lock. It may outlive the Port for a moment.
+class Port::Wire : public std::enable_shared_from_this<Wire> {
+ public:
+  Wire(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
+       Receiver receiver)
+      : loop_(loop),
+        socket_(open_socket(local)),
+        watch_(loop.watch(socket_.get())),
+        receiver_(std::move(receiver)),
+        signer_(credentials),
+        verifier_(credentials) {}
+  ~Wire() { watch_->stop(); }
+
+  void open() {
+    watch_->set_handler([weak = weak_from_this()](Watch::Event) {
+      if (const auto self = weak.lock()) self->read();
+    });
+    watch_->arm(Watch::Event::readable);
+  }
+  /// On the loop.
+  void close() { is_closed_ = true; }
+  Watch& watch() { return *watch_; }
+  bool is_flooded() const { return loop_.now() < flooded_until_.load(); }
+  void send(Batch& batch);
+
+ private:
+  void read();
+  size_t receive(Batch& batch);
+  void hand_over(Batch& batch);
+  void deliver();
+  Duration rest_after(size_t useless);
+
+  RealLoop& loop_;
+  const Descriptor socket_;
+  const std::shared_ptr<Watch> watch_;
+  const Receiver receiver_;
+  bool is_closed_ = false;
+
+  std::mutex signing_;
+  Signer signer_;
+
+  /// What the loop and the reader share.
+  std::mutex mutex_;
+  Batch undelivered_;
+  std::atomic<size_t> useless_delivered_ = 0;
+  std::atomic<Time> flooded_until_{};
+
+  /// The reader's own. One thread reads at a time, since the watch is armed only after a read.
+  Signer verifier_;
+  Time period_end_{};
+  size_t useless_in_period_ = 0;
+};
+
 Port::Port(RealLoop& loop, const Endpoint& local, const tcp::Credentials& credentials,
            Receiver receiver)
     : loop_(loop),
       is_ipv6_(local.address().is_v6()),
-      socket_(open_socket(local)),
-      receiver_(std::move(receiver)),
-      send_at_end_of_turn_(loop, [this] { start_sending(); }),
-      signer_(credentials),
-      verifier_(credentials),
-      stop_(checked(eventfd(0, EFD_CLOEXEC))) {
-  const NoSignals no_signals;
-  reader_ = start_thread([this] {
-    pthread_setname_np(pthread_self(), "ea-datagrams");
-    read_until_stopped();
-  });
+      wire_(std::make_shared<Wire>(loop, local, credentials, std::move(receiver))),
+      send_at_end_of_turn_(loop, [this] {
+        loop_.after_unlock(
+            [wire = wire_, batch = std::exchange(unsent_, {})]() mutable { wire->send(batch); });
+      }) {
+  wire_->open();
 }
 
-Port::~Port() {
-  if (sending_) sending_->cancel();
-  eventfd_write(stop_.get(), 1);
-}
+Port::~Port() { wire_->close(); }
+
+bool Port::is_flooded() const { return wire_->is_flooded(); }
 
 void Port::send(Endpoint to, Datagram datagram) {
   if (unsent_.size() >= kMaxUnsent) return;
@@ -76,22 +122,14 @@ void Port::send(Endpoint to, Datagram datagram) {
   send_at_end_of_turn_.schedule();
 }
 
-void Port::start_sending() {
-  if (sending_ || unsent_.empty()) return;
-  const auto batch = std::make_shared<Batch>(std::exchange(unsent_, {}));
-  const auto done = [this] {
-    sending_.reset();
-    send_at_end_of_turn_.schedule();
-  };
-  sending_ = make_recycled<OffLoopWork>([this, batch] { send_now(*batch); }, done);
-  loop_.offload_call(sending_);
-}
+void Port::borrow() { loop_.borrow(wire_->watch()); }
 
-void Port::send_now(Batch& batch) {
-  std::vector<std::string> encoded(batch.size());
-  std::vector<iovec> parts(batch.size());
-  std::vector<mmsghdr> messages(batch.size());
+void Port::Wire::send(Batch& batch) {
+  absl::InlinedVector<std::string, kDatagramsPerRead> encoded(batch.size());
+  absl::InlinedVector<iovec, kDatagramsPerRead> parts(batch.size());
+  absl::InlinedVector<mmsghdr, kDatagramsPerRead> messages(batch.size());
   for (size_t index = 0; index < batch.size(); ++index) {
+    const std::lock_guard lock(signing_);
     encoded[index] = signer_.encode(batch[index].datagram);
     parts[index] = {encoded[index].data(), encoded[index].size()};
     messages[index] = message_of(batch[index].peer, batch[index].peer.size(), parts[index]);
@@ -102,53 +140,43 @@ void Port::send_now(Batch& batch) {
   }
 }
 
-void Port::deliver() {
+void Port::Wire::read() {
+  Batch batch;
+  const size_t read = receive(batch);
+  const size_t forged = read - batch.size();
+  hand_over(batch);
+  const Duration rest = rest_after(forged + useless_delivered_.exchange(0));
+  if (rest == Duration::zero()) return watch_->arm(Watch::Event::readable);
+  const auto timer = std::make_shared<boost::asio::steady_timer>(loop_.context(), rest);
+  timer->async_wait([timer, watch = watch_](auto) { watch->arm(Watch::Event::readable); });
+}
+
+void Port::Wire::hand_over(Batch& batch) {
+  if (batch.empty()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!undelivered_.empty()) {  // A delivery is on its way to the loop.
+      if (undelivered_.size() < kMaxUndelivered)
+        std::ranges::move(batch, std::back_inserter(undelivered_));
+      return;
+    }
+    undelivered_.swap(batch);
+  }
+  loop_.dispatch([self = shared_from_this()] { self->deliver(); });
+}
+
+void Port::Wire::deliver() {
   Batch batch;
   {
     const std::lock_guard lock(mutex_);
     batch.swap(undelivered_);
   }
   for (Addressed& each : batch) {
-    if (!receiver_(each.peer, std::move(each.datagram))) ++useless_delivered_;
+    if (!is_closed_ && !receiver_(each.peer, std::move(each.datagram))) ++useless_delivered_;
   }
 }
 
-void Port::read_until_stopped() {
-  std::array<pollfd, 2> awaited{{{stop_.get(), POLLIN}, {socket_.get(), POLLIN}}};
-  while (awaited[0].revents == 0) {
-    Batch batch;
-    const size_t read = receive_now(batch);
-    const size_t forged = read - batch.size();
-    hand_over(batch);
-    const Duration rest = rest_after(forged + useless_delivered_.exchange(0));
-    if (rest > Duration::zero()) {
-      const auto rest_ms = std::chrono::ceil<std::chrono::milliseconds>(rest).count();
-      poll(awaited.data(), 1, static_cast<int>(rest_ms));
-    } else {
-      poll(awaited.data(), awaited.size(), -1);
-    }
-  }
-}
-
-/// It goes through the loop's own thread, for the reason that `tcp::Acceptor::let_in` gives.
-void Port::hand_over(Batch& batch) {
-  if (batch.empty()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    const bool is_announced = !undelivered_.empty();
-    if (undelivered_.size() < kMaxUndelivered) {
-      std::ranges::move(batch, std::back_inserter(undelivered_));
-    }
-    if (is_announced) return;
-  }
-  boost::asio::post(loop_.context(), [&loop = loop_, self = std::weak_ptr(self_)] {
-    loop.dispatch([self] {
-      if (const auto port = self.lock()) (*port)->deliver();
-    });
-  });
-}
-
-Duration Port::rest_after(size_t useless) {
+Duration Port::Wire::rest_after(size_t useless) {
   if (useless == 0) return {};
   const Time now = loop_.now();
   if (now >= period_end_) {
@@ -162,7 +190,7 @@ Duration Port::rest_after(size_t useless) {
 }
 
 /// Returns how many datagrams it has read. The batch gets those that are signed.
-size_t Port::receive_now(Batch& batch) {
+size_t Port::Wire::receive(Batch& batch) {
   std::array<std::array<char, kMaxDatagramBytes>, kDatagramsPerRead> bytes;
   std::array<Endpoint, kDatagramsPerRead> peers;
   std::array<iovec, kDatagramsPerRead> parts{};

@@ -1,6 +1,7 @@
 #include "platform/udp/small_reads.h"
 
 #include <cstring>
+#include <system_error>
 
 #include "base/hash.h"
 
@@ -40,7 +41,7 @@ class SmallReads::Reply final : public Responder, public Recycled {
  public:
   /// It sends `declined`, unless it is given a reply that fits.
   Reply(const SmallReads& owner, const Endpoint& caller, Datagram declined)
-      : port_(owner.port_),
+      : port_(owner.main_route_.port),
         open_requests_(owner.open_requests_),
         caller_(caller),
         answer_(std::move(declined)) {
@@ -71,14 +72,19 @@ class SmallReads::Reply final : public Responder, public Recycled {
   Datagram answer_;
 };
 
+SmallReads::Route::Route(SmallReads& owner, const Endpoint& local)
+    : port(std::make_shared<Port>(owner.loop_, local, owner.credentials_,
+                                  std::bind_front(&SmallReads::receive, &owner, std::ref(*this)))),
+      paths(owner.loop_, *port) {}
+
 SmallReads::SmallReads(RealLoop& loop, const Endpoint& local, const std::string& address,
                        const tcp::Credentials& credentials, tcp::Client& connections)
     : loop_(loop),
       answerer_(answerer_at(address)),
       connections_(connections),
-      port_(std::make_shared<Port>(loop, local, credentials,
-                                   std::bind_front(&SmallReads::receive, this))),
-      paths_(loop, *port_),
+      credentials_(credentials),
+      local_(local),
+      main_route_(*this, local),
       cookies_(credentials),
       last_call_(loop.random()) {}
 
@@ -90,7 +96,14 @@ std::unique_ptr<Pending> SmallReads::try_call(const std::string& address, Packet
       reply_space.size() > kSmallReplyBytes || calls_.size() >= kMaxOpenCalls) {
     return nullptr;
   }
-  const std::optional<Paths::Path> path = paths_.take(address);
+  Route* route = route_of_desk();
+  std::optional<Paths::Path> path = route != nullptr ? route->paths.take(address) : std::nullopt;
+  if (path) {
+    route->port->borrow();
+  } else {
+    route = &main_route_;
+    path = route->paths.take(address);
+  }
   if (!path) return nullptr;
   auto call = std::make_unique<Call>();
   call->owner = this;
@@ -100,13 +113,32 @@ std::unique_ptr<Pending> SmallReads::try_call(const std::string& address, Packet
   call->reply_space = std::move(reply_space);
   call->done = std::move(done);
   call->pending = loop_.after(kAnswerTimeout, [this, &call = *call] {
-    paths_.note_silence(call.address);
+    note_silence(call.address);
     use_connection(call);
   });
   calls_.emplace(call->id, call.get());
-  port_->send(path->endpoint,
-              {Kind::request, call->id, path->host, call->request.head, {}, path->cookie});
+  route->port->send(path->endpoint,
+                    {Kind::request, call->id, path->host, call->request.head, {}, path->cookie});
   return call;
+}
+
+SmallReads::Route* SmallReads::route_of_desk() {
+  const std::optional<size_t> desk = loop_.desk_of_turn();
+  if (!desk) return nullptr;
+  const auto [route, is_new] = routes_.try_emplace(*desk);
+  try {
+    if (is_new) route->second = std::make_unique<Route>(*this, Endpoint(local_.address(), 0));
+  } catch (const std::system_error&) {
+    // That desk's calls take the main route.
+  }
+  return route->second.get();
+}
+
+void SmallReads::note_silence(const std::string& address) {
+  main_route_.paths.note_silence(address);
+  for (const auto& [desk, route] : routes_) {
+    if (route) route->paths.note_silence(address);
+  }
 }
 
 void SmallReads::use_connection(Call& call) {
@@ -121,11 +153,14 @@ void SmallReads::use_connections() {
   for (const auto& [id, call] : std::exchange(calls_, {})) use_connection(*call);
 }
 
-bool SmallReads::receive(const Endpoint& from, Datagram datagram) {
+bool SmallReads::receive(Route& route, const Endpoint& from, Datagram datagram) {
+  RealLoop& loop = loop_;  // A callback may destroy this object.
   const bool is_answer = datagram.kind == Kind::reply || datagram.kind == Kind::declined;
-  const bool is_of_use = is_answer ? receive_answer(from, std::move(datagram))
-                                   : receive_request(from, std::move(datagram));
-  loop_.run_ready();
+  if (is_answer) route.paths.note_answer(from, datagram);
+  const bool is_of_use = is_answer
+                             ? receive_answer(std::move(datagram))
+                             : &route == &main_route_ && receive_request(from, std::move(datagram));
+  loop.run_ready();
   return is_of_use;
 }
 
@@ -137,7 +172,7 @@ bool SmallReads::receive_request(const Endpoint& from, Datagram request) {
                     .answerer = answerer_};
   if (request.kind != Kind::request || request.cookie != declined.cookie || !handler_ ||
       *open_requests_ >= kMaxOpenRequests) {
-    port_->send(from, std::move(declined));
+    main_route_.port->send(from, std::move(declined));
     return false;
   }
   auto reply = std::make_unique<Reply>(*this, from, std::move(declined));
@@ -145,8 +180,7 @@ bool SmallReads::receive_request(const Endpoint& from, Datagram request) {
   return true;
 }
 
-bool SmallReads::receive_answer(const Endpoint& from, Datagram answer) {
-  paths_.note_answer(from, answer);
+bool SmallReads::receive_answer(Datagram answer) {
   const auto found = calls_.find(answer.call);
   if (found == calls_.end()) return false;
   Call& call = *found->second;

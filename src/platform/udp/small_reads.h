@@ -34,19 +34,31 @@ class SmallReads {
  private:
   struct Call;
   class Reply;
+  /// A port from which requests are sent. The one with the worker's number also takes requests.
+  /// Each Desk has another, so that its thread is woken only by its own replies.
+  struct Route {
+    Route(SmallReads& owner, const Endpoint& local);
+    /// Each open Reply has a weak reference to it.
+    const std::shared_ptr<Port> port;
+    Paths paths;
+  };
 
+  Route* route_of_desk();
+  void note_silence(const std::string& address);
   void use_connection(Call& call);
   /// These return what a Port::Receiver does.
-  bool receive(const Endpoint& from, Datagram datagram);
+  bool receive(Route& route, const Endpoint& from, Datagram datagram);
   bool receive_request(const Endpoint& from, Datagram request);
-  bool receive_answer(const Endpoint& from, Datagram answer);
+  bool receive_answer(Datagram answer);
 
   RealLoop& loop_;
   const uint32_t answerer_;
   tcp::Client& connections_;
-  /// Each open Reply has a weak reference to it.
-  const std::shared_ptr<Port> port_;
-  Paths paths_;
+  const tcp::Credentials credentials_;
+  const Endpoint local_;
+  Route main_route_;
+  /// By desk. Null if it could get no port.
+  absl::flat_hash_map<size_t, std::unique_ptr<Route>> routes_;
   Signer cookies_;
   Network::Handler handler_;
   const std::shared_ptr<size_t> open_requests_ = std::make_shared<size_t>();

@@ -1,4 +1,5 @@
 #include <cmath>
+#include <deque>
 
 #include "bench/array/benchmarks.h"
 #include "bench/array/data.h"
@@ -12,8 +13,9 @@ namespace {
 constexpr uint64_t kRowWords = 256 / 8;
 constexpr uint64_t kLeastWords = 16 / 8;
 constexpr uint64_t kMostWords = 512 / 8;
-constexpr std::array kCounters{"read_misses", "disk_bytes_read", "scrubbed_bytes", "network_bytes",
-                               "claim_round_trips"};
+constexpr std::array kCounters{"read_misses",   "disk_bytes_read",   "scrubbed_bytes",
+                               "network_bytes", "claim_round_trips", "claim_wait_ns"};
+constexpr size_t kAnnouncedWrites = 32;
 
 /// The last two bits of each word tell which stage has written it.
 enum Stage : uint64_t { kLoaded, kWritten, kMixed, kStageMask };
@@ -44,12 +46,15 @@ class Walker {
     random_.discard(last_word >> 2 & 1);
   }
 
-  void write() {
-    const Range range = draw_own_range();
-    const Checkout<uint64_t> words = array_.overwrite(range);
-    for (uint64_t index = range.begin; uint64_t & value : words) {
-      value = word(options_, index++, stage_);
+  void write() { write_at(draw_own_range()); }
+
+  /// As `write`, for a program that knows its next writes.
+  void write_announced() {
+    while (announced_.size() <= kAnnouncedWrites) {
+      array_.prefetch(announced_.emplace_back(draw_own_range()), Intent::overwrite);
     }
+    write_at(announced_.front());
+    announced_.pop_front();
   }
 
   /// Checks what `write` has written at this step of an equal walker.
@@ -61,6 +66,13 @@ class Walker {
   }
 
  private:
+  void write_at(Range range) {
+    const Checkout<uint64_t> words = array_.overwrite(range);
+    for (uint64_t index = range.begin; uint64_t & value : words) {
+      value = word(options_, index++, stage_);
+    }
+  }
+
   uint64_t draw_words() { return kLeastWords + random_() % (kMostWords - kLeastWords + 1); }
 
   Range draw_own_range() {
@@ -91,6 +103,7 @@ class Walker {
   const Stage stage_;
   const Zipf zipf_;
   Random random_;
+  std::deque<Range> announced_;
 };
 
 struct Costs {
@@ -148,6 +161,8 @@ Figures walk(Job& job, const WalkOptions& options) {
   Totals read = run_stage(job, array, options, kLoaded, options.steps, &Walker::read).totals;
   Totals written = run_stage(job, array, options, kWritten, writes, &Walker::write).totals;
   run_stage(job, array, options, kWritten, writes, &Walker::check_write);
+  Totals announced =
+      run_stage(job, array, options, kWritten, writes, &Walker::write_announced).totals;
   Costs mixed = run_stage(job, array, options, kMixed, options.steps, &Walker::read_or_write);
   array.drop();
 
@@ -160,6 +175,10 @@ Figures walk(Job& job, const WalkOptions& options) {
       {"network_bytes_per_miss", Costs::per(read["network_bytes"], misses)},
       {"cpu_us_per_small_write", Costs::per(written["cpu_us"], written["steps"])},
       {"claims_per_small_write", Costs::per(written["claim_round_trips"], written["steps"])},
+      {"wait_us_per_small_write", Costs::per(written["claim_wait_ns"] / 1e3, written["steps"])},
+      {"cpu_us_per_announced_write", Costs::per(announced["cpu_us"], announced["steps"])},
+      {"wait_us_per_announced_write",
+       Costs::per(announced["claim_wait_ns"] / 1e3, announced["steps"])},
       {"checkouts_per_s", mixed.totals["steps"] / mixed.totals["seconds"]},
       {"p50_us", mixed.latencies.quantile_seconds(0.5) * 1e6},
       {"p99_us", mixed.latencies.quantile_seconds(0.99) * 1e6}};

@@ -164,12 +164,16 @@ class Array(Readable):
         """As `write`, but nothing is fetched: the view starts as zeros."""
         return self._write(start, stop, Intent.overwrite)
 
-    def prefetch(self, start: Rows, stop: Optional[int] = None) -> None:
-        """Starts to fetch rows, and returns at once."""
+    def prefetch(self, start: Rows, stop: Optional[int] = None, *, intent: str = "read") -> None:
+        """Starts what a later `read`, `write` or `overwrite` of these rows would wait for, and
+        returns at once. An assignment to rows is an overwrite.
+        """
+        if intent not in ("read", "write", "overwrite"):
+            raise ValueError(f"intent must be 'read', 'write' or 'overwrite', not {intent!r}")
         begin, end = self._records(start, stop)
         band = self._band_rows * self._records_per_row
         self._native.prefetch(begin - begin % band, min(end + -end % band, self._native.size),
-                              Intent.read)
+                              getattr(Intent, intent))
 
     def discard(self, start: Rows, stop: Optional[int] = None) -> None:
         """Writes zeros, and frees the rows' disk at the commit."""

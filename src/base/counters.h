@@ -34,7 +34,7 @@ namespace epocharray {
   X(backups_placed) \
   X(backup_hints_ignored) \
   X(log_pages_read) X(log_runs_spilled) X(frames_borrowed) X(frames_recalled)                     \
-  X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(neighbourhood_lock_aheads)           \
+  X(records_scattered) X(batches_withdrawn) X(claim_lists_asked) X(claims_asked_ahead) X(neighbourhood_lock_aheads)           \
   X(updates_sent) X(update_blocks_spilled) X(update_merges) X(network_bytes)                      \
   X(network_bytes_between_machines)                                                               \
   /* The disk, and compression */                                                                 \

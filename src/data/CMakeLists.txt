@@ -1,5 +1,6 @@
 ea_library(claims
   SOURCES claims/arbiter.cc claims/batch_claim.cc claims/claim_map.cc claims/claimant.cc
+          claims/expected_claims.cc
           claims/extent_claims.cc claims/strides.cc
   DEPENDS ea_ownership ea_spill)
 

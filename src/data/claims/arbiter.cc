@@ -83,11 +83,13 @@ Task<> Arbiter::claim(Incoming call) {
 
   const auto tentative_id =
       claim.tentative() ? std::optional(ExtentClaims::kOrdinaryClaim) : std::nullopt;
+  // Two workers that only ask ahead would otherwise take the delegation from each other for ever.
+  const bool may_delegate = !bytes.empty() || extent.delegate == WorkerId::none;
   std::optional<wire::Grant> grant;
   while (!grant) {
     if (!recall_obstacles(id, extent, call.from(), bytes)) {
       co_await changed_.wait();
-    } else if (extent.may_be_delegated_to(call.from())) {
+    } else if (may_delegate && extent.may_be_delegated_to(call.from())) {
       grant = grant_delegation(extent, claim.extent_request(), call.from());
     } else if (grant = extent.decide(call.from(), bytes, tentative_id); !grant) {
       context_.counters.add(Counter::tentative_waits);

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxExtentRequestsAtOnce = 4096;
 constexpr size_t kMaxIntervalsPerRequest = 1 << 16;
 constexpr size_t kMaxParallelRequests = 32;
+constexpr size_t kMaxHints = 1 << 14;
+constexpr size_t kMaxRequestsAhead = 128;
+constexpr size_t kMaxWidenedIntervals = 256;
 /// A claim state's ClaimMap has only one claimant.
 constexpr ClaimMap::Claimant kSelf = 1;
 constexpr size_t kMaxPackedHintBytes = 1 << 10;
@@ -23,10 +26,14 @@ ExtentId extent_at(const Claim& claim, uint64_t index) {
 }  // namespace
 
 bool Claimant::ClaimState::allows(Interval wanted) const {
-  return delegated || lock_ahead.covers(wanted) || bytes.covers(wanted, kSelf);
+  return delegated || has_locked_ahead(wanted) || bytes.covers(wanted, kSelf);
 }
 
-IntervalSet Claimant::ClaimState::used() const { return bytes.bytes_of(kSelf, lock_ahead_span); }
+IntervalSet Claimant::ClaimState::used() const {
+  IntervalSet claimed;
+  for (const Interval granted : lock_ahead) claimed.add(bytes.bytes_of(kSelf, granted));
+  return claimed;
+}
 
 std::string Claimant::ClaimState::pack() const {
   Packer packer;
@@ -41,7 +48,7 @@ std::string Claimant::ClaimState::pack() const {
   }
   packer.number(moved_to.packed());
   packer.number(proposal.packed()).number(raw(preferred_owner)).number(raw(reader)).set(lock_ahead);
-  return packer.number(lock_ahead_span.begin).number(lock_ahead_span.end).finish();
+  return packer.number(is_lock_ahead_recalled).finish();
 }
 
 Claimant::ClaimState Claimant::ClaimState::unpack(std::string_view bytes) {
@@ -57,7 +64,7 @@ Claimant::ClaimState Claimant::ClaimState::unpack(std::string_view bytes) {
   state.preferred_owner = static_cast<WorkerId>(packed.number());
   state.reader = static_cast<WorkerId>(packed.number());
   state.lock_ahead = packed.set();
-  state.lock_ahead_span = {packed.number(), packed.number()};
+  state.is_lock_ahead_recalled = packed.flag();
   return state;
 }
 
@@ -69,7 +76,11 @@ Claimant::Claimant(Context& context, Peers& peers, const Layout& layout, Placer&
       placer_(placer),
       strides_(static_cast<uint32_t>(space.block_bytes)),
       states_(space),
-      unlocked_(context.loop) {}
+      unlocked_(context.loop),
+      scope_(space.scope),
+      may_ask_ahead_(context.loop) {
+  scope_.spawn(ask_ahead_for_ever());
+}
 
 Placement Claimant::placement_of(ExtentId extent) const {
   const ClaimState* state = states_.peek(extent);
@@ -107,7 +118,9 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint
   if (claims.size() > 1 || (!claims.empty() && claims.front().extents > 1)) {
     co_await ask_for_delegations(claims);
   } else if (!claims.empty() && claims.front().bytes.count() == 1) {
-    guess = strides_.note(claims.front().first, *claims.front().bytes.begin(), used_bytes);
+    const Interval bytes = *claims.front().bytes.begin();
+    if (try_claim(claims.front().first, bytes, used_bytes)) co_return std::nullopt;
+    guess = strides_.note(claims.front().first, bytes, used_bytes);
   }
   for (const Claim& claim : claims) {
     for (uint64_t index = 0; index < claim.extents; ++index) {
@@ -124,9 +137,10 @@ Task<std::optional<Refusal>> Claimant::claim(std::span<const Claim> claims, uint
 
 bool Claimant::try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes) {
   const std::optional<OpenClaimState> state = states_.try_open(extent);
-  if (!state || (*state)->locked || !(*state)->allows(bytes)) return false;
+  if (!state || ((*state)->locked && !(*state)->is_widening) || !(*state)->allows(bytes))
+    return false;
   if (!(*state)->delegated) strides_.note(extent, bytes, used_bytes);
-  enter(**state, bytes);
+  enter(extent, **state, bytes);
   return true;
 }
 
@@ -151,7 +165,8 @@ Task<std::optional<Refusal>> Claimant::lock(ExtentId extent, const IntervalSet& 
   if (bytes.count() > kMaxIntervalsPerRequest) {
     co_return co_await ask_in_pieces(extent, *state, bytes);
   }
-  co_return co_await ask_arbiter(extent, *state, bytes, is_last, guess);
+  IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
+  co_return co_await ask_arbiter(extent, *state, bytes, is_last, std::move(wanted));
 }
 
 /// The pieces add up to one tentative claim. They ascend, as extents do, so waits form no cycle.
@@ -161,7 +176,7 @@ Task<std::optional<Refusal>> Claimant::ask_in_pieces(ExtentId extent, ClaimState
   for (const Interval* next = bytes.begin(); next != bytes.end() && !refusal && !state.delegated;) {
     IntervalSet piece;
     while (next != bytes.end() && piece.count() < kMaxIntervalsPerRequest) piece.add(*next++);
-    refusal = co_await ask_arbiter(extent, state, piece, /*is_last=*/false, Strides::Guess());
+    refusal = co_await ask_arbiter(extent, state, piece, /*is_last=*/false, IntervalSet());
   }
   co_return refusal;
 }
@@ -171,16 +186,17 @@ Task<std::optional<Refusal>> Claimant::ask_in_pieces(ExtentId extent, ClaimState
 /// claim.
 Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& state,
                                                    const IntervalSet& bytes, bool is_last,
-                                                   Strides::Guess guess) {
+                                                   IntervalSet wanted) {
   EA_CHECK(state.locked && !state.delegated);
   const wire::ExtentRequest extent_request = extent_request_for(extent, state);
-  const IntervalSet wanted = strides_.bytes_of(guess, *bytes.begin());
+  wanted.add(state.expected.begin_request());
   wire::Request request;
   wire::Claim& claim = *request.mutable_claim();
   *claim.mutable_extent_request() = extent_request;
   *claim.mutable_bytes() = wire::encode(bytes);
   claim.set_tentative(!is_last);
-  if (state.lock_ahead_span.size() > 0) *claim.mutable_used() = wire::encode(state.used());
+  if (!state.lock_ahead.empty() && !state.is_widening)
+    *claim.mutable_used() = wire::encode(state.used());
   if (!wanted.empty()) *claim.mutable_wanted() = wire::encode(wanted);
 
   const Placement replicas = layout_.at(extent);
@@ -193,9 +209,11 @@ Task<std::optional<Refusal>> Claimant::ask_arbiter(ExtentId extent, ClaimState& 
   if (grant.decision() == wire::Grant::NONE) throw Malformed("grant");
   note_grant(state, extent_request, grant);
   if (grant.ahead_from() > grant.ahead_below()) throw Malformed("lock-ahead");
-  state.lock_ahead = wanted.empty() ? IntervalSet({grant.ahead_from(), grant.ahead_below()})
-                                    : wanted.slice({0, grant.ahead_below()});
-  state.lock_ahead_span = state.lock_ahead.span();
+  if (!state.is_widening) state.lock_ahead.clear();
+  state.lock_ahead.add(wanted.empty() ? IntervalSet({grant.ahead_from(), grant.ahead_below()})
+                                      : wanted.slice({0, grant.ahead_below()}));
+  state.is_lock_ahead_recalled = false;
+  state.expected.note_grant(state.lock_ahead, state.delegated);
   if (grant.decision() == wire::Grant::GRANTED && !is_last) state.tentative = true;
   if (grant.decision() != wire::Grant::REFUSED) co_return std::nullopt;
   co_return Refusal::of(extent, grant);
@@ -210,7 +228,7 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
       if (refused_at && extent > *refused_at) break;
       OpenClaimState state = co_await states_.open(extent);
       for (const Interval bytes : claim.bytes) {
-        if (!refused_at) enter(*state, bytes);
+        if (!refused_at) enter(extent, *state, bytes);
       }
       if (std::exchange(state->tentative, false)) {
         calls.spawn(resolve(extent, std::move(state), !refused_at));
@@ -223,10 +241,67 @@ Task<> Claimant::conclude(std::span<const Claim> claims, std::optional<ExtentId>
   co_await calls.wait();
 }
 
-void Claimant::enter(ClaimState& state, Interval bytes) {
+void Claimant::enter(ExtentId extent, ClaimState& state, Interval bytes) {
   state.bytes.add(bytes, kSelf);
   state.has_claimed = true;
-  if (state.lock_ahead.covers(bytes)) context_.counters.add(Counter::claims_locked_ahead);
+  if (state.has_locked_ahead(bytes)) context_.counters.add(Counter::claims_locked_ahead);
+  state.expected.note_claim(bytes);
+  if (!state.delegated && state.expected.is_request_due()) expect(extent, {});
+}
+
+void Claimant::expect(ExtentId extent, Interval bytes) {
+  if (hints_.size() < kMaxHints) hints_.emplace_back(extent, bytes);
+  may_ask_ahead_.notify_all();
+}
+
+/// The hints of one turn are all noted first, so that those of an extent share a request.
+Task<> Claimant::ask_ahead_for_ever() {
+  for (Turn turn(context_.loop);;) {
+    while (hints_.empty()) {
+      co_await may_ask_ahead_.wait();
+      turn.restart();
+    }
+    const auto hints = std::exchange(hints_, {});
+    for (const auto& [extent, bytes] : hints) {
+      if (turn.is_over()) co_await turn.yield();
+      const OpenClaimState state = co_await states_.open(extent);
+      // A delegation may be recalled before the write.
+      if (bytes.size() > 0 && (state->delegated || !state->allows(bytes)))
+        state->expected.add(bytes);
+    }
+    for (const auto& [extent, bytes] : hints) {
+      if (turn.is_over()) co_await turn.yield();
+      while (requests_ahead_ >= kMaxRequestsAhead) co_await may_ask_ahead_.wait();
+      OpenClaimState state = co_await states_.open(extent);
+      if (state->delegated || state->is_asking_ahead || !state->expected.is_request_due()) continue;
+      scope_.spawn(ask_ahead(extent, std::move(state)));
+    }
+  }
+}
+
+/// The request is a claim of no bytes. It widens the lock-ahead, unless that is recalled or has
+/// grown large: then it ends it, as any other claim does. A request that widens never waits at the
+/// arbiter, since no other worker has the delegation, so it can't hold up a recall for long.
+Task<> Claimant::ask_ahead(ExtentId extent, OpenClaimState state) {
+  state->is_asking_ahead = true;
+  ++requests_ahead_;
+  const IntervalSet none;
+  while (state->locked || (!state->delegated && state->expected.is_request_due())) {
+    if (state->locked) {
+      co_await unlocked_.wait();
+      continue;
+    }
+    state->locked = true;
+    context_.counters.add(Counter::claims_asked_ahead);
+    state->is_widening = !state->is_lock_ahead_recalled && !state->lock_ahead.empty() &&
+                         state->lock_ahead.count() < kMaxWidenedIntervals;
+    co_await ask_arbiter(extent, *state, none, /*is_last=*/true, none);
+    state->is_widening = false;
+    unlock(*state);
+  }
+  state->is_asking_ahead = false;
+  --requests_ahead_;
+  may_ask_ahead_.notify_all();
 }
 
 Task<> Claimant::resolve(ExtentId extent, OpenClaimState state, bool keep) {
@@ -309,10 +384,12 @@ Task<> Claimant::answer_recall(Incoming call) {
   if (state->locked) context_.counters.add(Counter::recalls_delayed);
   while (state->locked) co_await unlocked_.wait();
   const bool was_delegated = std::exchange(state->delegated, false);
-  state->lock_ahead.clear();
+  state->is_lock_ahead_recalled = true;
   // If this worker has claimed nothing, the next claimant gets the extent, and chooses its
   // placement.
-  if (!state->has_claimed) placer_.cancel(std::exchange(state->proposal, {}));
+  if (was_delegated && !state->has_claimed) placer_.cancel(std::exchange(state->proposal, {}));
+  if (was_delegated && state->expected.is_request_due())
+    expect(ExtentId{call.request().recall().extent()}, {});
   if (was_delegated) co_return call.reply(report_piece(*state, 0));
   wire::Reply reply;
   *reply.mutable_claimed() = wire::encode(state->used());

@@ -5,6 +5,7 @@
 
 #include "cluster/ownership/placer.h"
 #include "data/claims/claim_map.h"
+#include "data/claims/expected_claims.h"
 #include "data/claims/strides.h"
 #include "rpc/peers.h"
 #include "storage/spill/extent_table.h"
@@ -50,11 +51,15 @@ class Claimant {
     /// What this worker has claimed, except in batches. Claims that the arbiter knows of are kept
     /// here only to save messages, so `pack` leaves them out if they take much memory.
     ClaimMap bytes;
+    /// The latest lock-ahead, whose claims the arbiter may not know yet. A recall does not clear
+    /// it: this worker's next claim may overtake the reply to the recall, and so must report the
+    /// used bytes again.
     IntervalSet lock_ahead;
-    /// The range of the latest lock-ahead, whose claims the arbiter may not know yet. A recall does
-    /// not clear it: this worker's next claim may overtake the reply to the recall, and so must
-    /// report the used bytes again.
-    Interval lock_ahead_span;
+    bool is_lock_ahead_recalled = false;
+    ExpectedClaims expected;       // It is not packed.
+    bool is_asking_ahead = false;  // Whoever sets it keeps the state open.
+    /// The lock's holder only asks to widen the lock-ahead, which can therefore still be used.
+    bool is_widening = false;
     Placement proposal;  // The placement that was accepted, if nobody owns the extent.
     Placement moved_to;  // Where this worker has moved the extent, as its delegate.
     WorkerId preferred_owner = WorkerId::none;
@@ -68,8 +73,13 @@ class Claimant {
 
     /// Whether these bytes can be claimed without a message.
     bool allows(Interval wanted) const;
+    bool has_locked_ahead(Interval wanted) const {
+      return !is_lock_ahead_recalled && lock_ahead.covers(wanted);
+    }
     IntervalSet used() const;
-    size_t heap_bytes() const { return bytes.heap_bytes() + lock_ahead.heap_bytes(); }
+    size_t heap_bytes() const {
+      return bytes.heap_bytes() + lock_ahead.heap_bytes() + expected.heap_bytes();
+    }
     std::string pack() const;
     static ClaimState unpack(std::string_view bytes);
   };
@@ -87,6 +97,9 @@ class Claimant {
   bool try_claim(ExtentId extent, Interval bytes, uint32_t used_bytes);
   /// Asks for those delegations that are free, with one request to each arbiter.
   Task<> ask_for_delegations(std::vector<ExtentId> extents);
+  /// A hint that these bytes will be claimed. It asks for them as a lock-ahead, or for the extent's
+  /// delegation if that is free.
+  void expect(ExtentId extent, Interval bytes);
   /// Asks for one copy of a new extent to be at `worker` (the owner), or on its machine (the
   /// backup). This has an effect only if this worker goes on to propose the extent's placement.
   Task<> prefer(ExtentId extent, Copy copy, WorkerId worker);
@@ -120,11 +133,13 @@ class Claimant {
                                              const IntervalSet& bytes);
   Task<std::optional<Refusal>> ask_arbiter(ExtentId extent, ClaimState& state,
                                            const IntervalSet& bytes, bool is_last,
-                                           Strides::Guess guess);
+                                           IntervalSet wanted);
+  Task<> ask_ahead_for_ever();
+  Task<> ask_ahead(ExtentId extent, OpenClaimState state);
   static wire::Reply report_piece(ClaimState& state, uint32_t from);
   Task<> conclude(std::span<const Claim> claims, std::optional<ExtentId> refused_at);
   Task<> resolve(ExtentId extent, OpenClaimState state, bool keep);
-  void enter(ClaimState& state, Interval bytes);
+  void enter(ExtentId extent, ClaimState& state, Interval bytes);
   void unlock(ClaimState& state);
   wire::ExtentRequest extent_request_for(ExtentId extent, const ClaimState& state);
   void note_grant(ClaimState& state, const wire::ExtentRequest& extent_request,
@@ -139,6 +154,11 @@ class Claimant {
   ExtentTable<ClaimState> states_;
   Signal unlocked_;
   uint32_t batches_ = 0;
+  Scope& scope_;
+  /// For `ask_ahead_for_ever`. Without bytes, it only says that a request may be due.
+  std::vector<std::pair<ExtentId, Interval>> hints_;
+  size_t requests_ahead_ = 0;
+  Signal may_ask_ahead_;
 };
 
 }  // namespace epocharray

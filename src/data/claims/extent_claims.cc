@@ -160,7 +160,7 @@ uint32_t ExtentClaims::grant_ahead(WorkerId grantee, const IntervalSet& wanted,
   };
   std::ranges::for_each(tentative_, stop_at);
   std::ranges::for_each(lock_aheads, stop_at);
-  lock_ahead->bytes = wanted.slice({0, limit});
+  lock_ahead->bytes.add(wanted.slice({0, limit}));
   return limit;
 }
 

@@ -356,13 +356,7 @@ bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent inten
     const Segment segment = shape.take_block(rest);
     if (rest.empty() && scattered_.prefetch_part(segment.block, segment.bytes)) return true;
   }
-  std::vector<ExtentId> extents;
-  for (Range range : ranges) {
-    while (intent != Intent::read && !range.empty() && extents.size() < cache_.frames()) {
-      extents.push_back(shape.take_extent(range).first);
-    }
-  }
-  if (!extents.empty()) scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));
+  if (intent != Intent::read) prepare_claims(shape, ranges);
   if (intent == Intent::overwrite) return false;
   for (Range range : ranges) {
     while (!range.empty()) {
@@ -370,6 +364,22 @@ bool Access::prefetch(ArrayId array, std::span<const Range> ranges, Intent inten
     }
   }
   return false;
+}
+
+/// A long range asks only for the delegations that are free. It may be the work of an item that is
+/// stolen later, and a recall would take the extent from its only writer.
+void Access::prepare_claims(const ArrayShape& shape, std::span<const Range> ranges) {
+  std::vector<ExtentId> extents;
+  for (Range range : ranges) {
+    const bool is_small = range.size() * shape.record_bytes() < shape.used_bytes();
+    while (!range.empty() && extents.size() < cache_.frames()) {
+      const auto [extent, bytes] = shape.take_extent(range);
+      if (is_small) claimant_.expect(extent, bytes);
+      if ((!is_small || ranges.size() > 1) && (extents.empty() || extents.back() != extent))
+        extents.push_back(extent);
+    }
+  }
+  if (!extents.empty()) scope_.spawn(claimant_.ask_for_delegations(std::move(extents)));
 }
 
 Task<> Access::place(ArrayId array, Copy copy, std::span<const Home> homes) {

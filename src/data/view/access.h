@@ -93,6 +93,7 @@ class Access {
   Task<> pin(Segment& segment);
   Task<> claim_all(const ArrayShape& shape, std::span<const Range> ranges);
   std::optional<Writer::Permit> try_claim(const BlockPart& part);
+  void prepare_claims(const ArrayShape& shape, std::span<const Range> ranges);
   void end_claim(const ArrayShape& shape, Time asked, const std::optional<Refusal>& refusal);
   bool discard_whole(const ArrayShape& shape, const Writer::Permit& permit, const Segment& segment);
   Task<> write_zeros(const ArrayShape& shape, const Writer::Permit& permit, const Segment& segment);

@@ -186,6 +186,54 @@ TEST(Writes, ClaimsRaceRecalls) {
   EXPECT_GT(counts["redelegations"], 0);
 }
 
+/// The workers' records alternate, and each takes its own in no order that could be guessed.
+TEST(Writes, AnnouncedWritesIntoSharedBlocksSeldomWait) {
+  constexpr uint64_t kWrites = 160, kAhead = 16;
+  for (const uint64_t span : {kExtentBytes, 8 * kExtentBytes}) {
+    with_many_seeds({1, 1, 1, 1}, [&](Scenario scenario) {
+      scenario.network_latency = 1ms;
+      scenario.cache_blocks = 4 * kWrites;
+      uint64_t waits = 0;
+      const Body write_announced = [&](Client& client) -> Task<> {
+        const auto record = [&](uint64_t step) {
+          const uint64_t first = scramble(step) % (span / 4) * 4 + client.rank_info().rank;
+          return Range{first, first + 1};
+        };
+        for (uint64_t step = 0; step < kWrites + kAhead; ++step) {
+          if (step < kWrites) co_await client.prefetch(kArray, record(step), Intent::overwrite);
+          co_await sleep(client.loop(), 5ms);
+          if (step < kAhead) continue;
+          const Time began = client.loop().now();
+          const bool granted = co_await client.put(kArray, record(step - kAhead));
+          EXPECT_TRUE(granted);
+          waits += client.loop().now() - began >= 1ms ? 1 : 0;
+        }
+      };
+      auto counts = Script(scenario, {create_and_fill, write_announced, read_all}).finish();
+      EXPECT_LT(waits, 4 * kWrites / 10);
+      return counts;
+    });
+  }
+}
+
+TEST(Writes, AnAnnouncedWriteThatNeverComesRefusesNobody) {
+  auto counts = with_many_seeds({1, 1, 1}, [](const Scenario& scenario) {
+    const Body announce_anothers = [](Client& client) -> Task<> {
+      const auto rank = static_cast<uint64_t>(client.rank_info().rank);
+      const Range first{rank, rank + 1}, own{100 + rank, 101 + rank};
+      const Range anothers{100 + (rank + 1) % 3, 101 + (rank + 1) % 3};
+      co_await client.put(kArray, first);
+      co_await sleep(client.loop(), 50ms);
+      co_await client.prefetch(kArray, anothers, Intent::overwrite);
+      co_await sleep(client.loop(), 50ms);
+      const bool granted = co_await client.put(kArray, own);
+      EXPECT_TRUE(granted);
+    };
+    return Script(scenario, {create_and_fill, announce_anothers, read_all}).finish();
+  });
+  EXPECT_GT(counts["lock_aheads_recalled"], 0);
+}
+
 /// Slices are assigned at random, so that blocks keep being completed but never in step.
 TEST(Writes, AWriteAtRandomTakesAboutOneRoundTrip) {
   with_many_seeds({1, 1, 1, 1}, [](Scenario scenario) {

@@ -269,6 +269,7 @@ Task<> Workload::perform(Operation operation) {
       return discard(id, random_.percent(50) ? small_range(array) : large_range(array));
     case kPrefetch:
       if (random_.percent(50)) return prefetch_and_read(array);
+      if (random_.percent(50)) return prefetch_and_write(array);
       return client_.prefetch(id, large_range(array),
                               random_.pick({Intent::read, Intent::write, Intent::overwrite}));
     default:
@@ -280,6 +281,20 @@ Task<> Workload::read(ArrayId array, std::vector<Range> ranges) {
   const Lock lock(*this, array, ranges, false);
   const Duration hold = random_.percent(20) ? draw_hold() : Duration();
   if (lock) co_await client_.read(array, std::move(ranges), hold);
+}
+
+/// Near the spot that all workers write. Some of the announced writes never come.
+Task<> Workload::prefetch_and_write(const wire::Array& array) {
+  const ArrayId id{array.id()};
+  std::vector<Range> ranges(random_.pick<size_t>({1, 4, 12}));
+  for (Range& range : ranges) {
+    range = within(array, scramble(hot_spot_) % array.size() + random_.below(128), 1);
+  }
+  const size_t lead = random_.between(1, ranges.size());
+  for (size_t step = 0; step < ranges.size() + lead; ++step) {
+    if (step >= lead && random_.percent(80)) co_await put(id, ranges[step - lead]);
+    if (step < ranges.size()) co_await client_.prefetch(id, ranges[step], Intent::overwrite);
+  }
 }
 
 /// Between the prefetch of a few bytes and their read, the worker may write them.

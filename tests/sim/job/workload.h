@@ -55,6 +55,7 @@ class Workload {
   Task<> perform(Operation operation);
   Task<> read(ArrayId array, std::vector<Range> ranges);
   Task<> prefetch_and_read(const wire::Array& array);
+  Task<> prefetch_and_write(const wire::Array& array);
   Task<> gather(const wire::Array& array);
   Task<> scan(const wire::Array& array);
   Task<> write(ArrayId array, std::vector<Range> ranges);

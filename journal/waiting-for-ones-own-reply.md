@@ -72,6 +72,9 @@ which are a tenth or more. A write's also includes its flush and merge, and only
 Much of the old CPU time on a quiet machine was spinning. Without it the CPU time of a miss falls by a further third, but a dependent walk and Zipf reads get 15 to 23% slower. Idle cores are free, so threads still spin on them.
 Where no core is idle nobody spins. On a host with a load of 70, two pairs of runs at the same moment gave 222 and 191 us for a miss before, and 177 and 173 after, with 40% fewer voluntary switches.
 
+Scans and the job with 2 workers of 16 threads may have got slower: the first in two of three pairs, and the second in all three, by 8 to 18%, where the default shape moved by 10% either way.
+We don't know why. So **whole blocks are now left to the I/O threads,** as before, and only parts and claims use a desk. That form has not been timed on a quiet machine. It gives up the gain of the Zipf row, and a part of a miss's.
+
 **All marks for CPU are missed,** and so is that of several threads: four in a worker take 1.5 times the CPU for a miss, and 1.2 times for a write. Only the wait of an announced write meets its mark of 5 us.
 
 ## What is left

@@ -29,6 +29,8 @@ constexpr auto kStopLimit = std::chrono::seconds(2);
 constexpr size_t kOtherDepth = 4;
 /// How many reads a thread of the program starts at its desk. More gain by an I/O thread's merging.
 constexpr size_t kDeskDepth = 4;
+/// Whole blocks are left to the I/O threads, which merge them with the prefetches that follow.
+constexpr size_t kMaxDeskReadBytes = 16 << 10;
 /// How many of the newest waiting calls a request is tried against for a merge.
 constexpr size_t kMergeWindow = 64;
 /// The worker counts as reading for this long after a read.
@@ -225,6 +227,7 @@ class Scheduler : public std::enable_shared_from_this<Scheduler> {
 
   /// The desk whose thread will wait for this request, if it may start it too.
   std::optional<size_t> desk_for(const DiskRequest& request) {
+    if (request.buffer.size() > kMaxDeskReadBytes) return std::nullopt;
     const std::optional<size_t> desk = loop_.desk_of_turn();
     if (!desk || request.kind != Kind::read || !request.buffer || !file_of(request).is_direct ||
         !channels_[0].uring)

@@ -87,7 +87,10 @@ std::unique_ptr<Pending> Outgoing::call(Packet request, Buffer reply_space,
   call->connection = this;
   call->id = ++last_call_;
   call->ticket = send(FrameKind::request, call->id, std::move(request));
-  if (is_open() && traffic_class() != TrafficClass::write) socket().borrow();
+  // Blocks come in bursts, which the I/O threads read while the program goes on.
+  const bool moves_block =
+      traffic_class() == TrafficClass::write || reply_space.size() > kSmallReplyBytes;
+  if (is_open() && !moves_block) socket().borrow();
   call->reply_space = std::move(reply_space);
   call->done = std::move(done);
   calls_.emplace(call->id, call.get());

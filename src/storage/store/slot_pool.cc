@@ -21,6 +21,9 @@ constexpr auto kReleasePause = std::chrono::milliseconds(100);
 /// only after this delay. Space that is reused by then is neither released nor allocated again.
 constexpr uint64_t kLargeReleasePages = (32 << 20) / kPageBytes;
 constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
+/// While that much is written within each such delay, any release is put off, up to this long. It
+/// would slow the writes, which will soon take the space again (journal/solver-0.4.md).
+constexpr auto kLongestReleaseDelay = std::chrono::seconds(30);
 
 /// For each block's worth of slots, this much of the quota is left to the manifest that names them.
 constexpr uint64_t kManifestBytesPerBlock = 64;
@@ -105,6 +108,7 @@ Task<Slot> SlotPool::take(uint32_t bytes) {
   slot.first_page = unused_.best_fit(pages)->first;
   EA_CHECK(!pins_.contains(slot.first_page));  // No request to the disk still uses it.
   unused_.erase(slot.run());
+  taken_lately_ += pages;
   co_return slot;
 }
 
@@ -248,8 +252,11 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   const uint64_t unused = unused_pages();
   const TrimPolicy::Commit commit{written_pages, freed_pages, allocated_pages() - unused, unused};
   const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
-  if (!pages_to_keep_ && excess >= kLargeReleasePages)
-    release_from_ = loop_.now() + kLargeReleaseDelay;
+  if (!pages_to_keep_) {
+    if (excess >= kLargeReleasePages) release_from_ = loop_.now() + kLargeReleaseDelay;
+    release_by_ = loop_.now() + kLongestReleaseDelay;
+    taken_lately_ = excess >= kLargeReleasePages ? 0 : written_pages;
+  }
   pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
   grown_this_epoch_ = 0;
   least_refused_pages_.reset();
@@ -278,6 +285,10 @@ Task<> SlotPool::finish_releasing() {
 
 void SlotPool::start_releasing() {
   if (resizing_ || next_to_release().pages == 0) return;
+  if (release_waiters_ == 0 && loop_.now() >= release_from_ && loop_.now() < release_by_ &&
+      std::exchange(taken_lately_, 0) >= kLargeReleasePages) {
+    release_from_ = loop_.now() + kLargeReleaseDelay;
+  }
   if (release_waiters_ > 0 || loop_.now() >= release_from_) return background_.spawn(release());
   pause_ = loop_.after(release_from_ - loop_.now(), [this] { start_releasing(); });
 }

@@ -201,7 +201,9 @@ class SlotPool {
   std::optional<uint64_t> pages_to_keep_;  ///< The total to keep allocated. Set during a release.
   uint64_t release_waiters_ = 0;           ///< Calls of `finish_releasing` under way.
   uint64_t requests_ = 0;                  ///< Counts reads and writes of slots.
+  uint64_t taken_lately_ = 0;              ///< Pages, since a release was last put off.
   Time release_from_{};
+  Time release_by_{};
   std::unique_ptr<Pending> pause_;
   bool can_release_ = true;
   TrimPolicy policy_;

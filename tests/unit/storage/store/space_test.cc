@@ -96,6 +96,25 @@ TEST_F(StoreSpace, MuchSpaceGoesBackOnlyAfterAWhile) {
   EXPECT_LE(store->allocated_bytes(), kExtentBytes + kOverheadBytes);
 }
 
+TEST_F(StoreSpace, SpaceStaysForHalfAMinuteWhileMuchIsWritten) {
+  const uint64_t count = (40 << 20) / kExtentBytes;
+  write_extents(0, 1 + 3 * count, 1);
+  commit({.dropped = extents(1, 3 * count)});
+  const Time dropped_at = loop.now();
+  const auto write_until = [&](Duration time) {
+    while (loop.now() < dropped_at + time) {
+      const Time next = loop.now() + 2500ms;
+      stage(kExtentBlocks, count * kExtentBlocks, 2);
+      store->rollback();
+      while (loop.now() < next) ASSERT_EQ(read(1), 1);
+    }
+  };
+  write_until(12s);
+  EXPECT_GE(store->allocated_bytes(), 3 * count * kExtentBytes);
+  write_until(38s);
+  EXPECT_LE(store->allocated_bytes(), 2 * count * kExtentBytes);
+}
+
 TEST_F(StoreSpace, ASteadyJobNeitherGrowsNorThrashes) {
   write_extents(0, 40, 1);
   const auto run_epoch = [&](uint64_t epoch) {

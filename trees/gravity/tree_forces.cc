@@ -40,7 +40,7 @@ constexpr std::uint64_t kBytesPerPeer = 8 << 10;
 /// A cache of fewer blocks would have too few left beside kMostReservedShare and a step's scratch.
 constexpr std::uint64_t kLeastBlocksForFineCalls = 192;
 /// With less cache than this for each, threads evict each other's sources (journal/solver-0.4.md).
-constexpr std::uint64_t kLeastCachePerThread = 16 << 20;
+constexpr std::uint64_t kLeastCachePerThread = 24 << 20;
 
 /// How many threads can solve at once without reading their blocks again and again.
 int threads_with_room(const Job& job, const Tree& tree) {

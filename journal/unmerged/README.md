@@ -17,3 +17,5 @@
 **end-of-an-item.patch** has a program say that it has finished an item of a share. It breaks most programs that use one ([one-loop.md](../one-loop.md)).
 
 **pruned-planes.patch** gives each cell of the load's routing grid a tree of only the planes that cut it. With many buckets it is slower ([waits-at-size.md](../waits-at-size.md)).
+
+**write-burst.patch** lets finished blocks push out blocks in use, up to the share `EA_BURST` of the cache. The waits move from the writes to the reads ([solver-0.4.md](../solver-0.4.md)). It has no tests.

@@ -31,7 +31,7 @@ Only a live ledger may decide. Of the triples of ten hosts, 8% hold three of fiv
 ## The model
 
 tests/model/heads.py gives every host the option, and lets any job find that it lacks data, with any hosts silent and no job dying. A root may pause between any two of its steps.
-No commit may return that the message has not named, and a store that is given up may never commit again. The rule holds in 550,020 states. Six variants fail:
+No commit may return that the message has not named, and a store that is given up may never commit again. The rule holds in 550,020 states, and in 4,962,059 if a disk may also be wiped or put back. Six variants fail:
 
 | Variant | How |
 |---|---|

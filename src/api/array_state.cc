@@ -33,8 +33,11 @@ void check_indices(const ArrayInfo& array, std::span<const uint64_t> indices, si
 const ArrayState& existing(const std::shared_ptr<ArrayState>& state) {
   if (!state) throw UsageError("this array handle is empty");
   if (!state->exists) {
-    throw UsageError(fmt::format("array '{}' was dropped or rolled back, or has outlived its Job",
-                                 state->info.name));
+    throw UsageError(
+        fmt::format("array '{}' was dropped or rolled back, or has outlived its Job. "
+                    "To make it anew, call `job.array` again. If it was dropped during a stop, do "
+                    "that just before the phase that needs it, and give --resume-changed",
+                    state->info.name));
   }
   return *state;
 }

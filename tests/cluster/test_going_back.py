@@ -9,7 +9,7 @@ import sys
 import numpy as np
 import pytest
 
-from harness import wait_until
+from harness import allocated_bytes, wait_until
 from test_full_disks import mount  # noqa: F401
 from test_run_outcomes import ENV
 
@@ -148,9 +148,11 @@ def test_only_a_sound_checkpoint_frees_the_old_store(folder, mount, start, is_da
     if is_damaged:
         with next(folder.glob("ckpt/data-*")).open("r+b") as file:
             file.seek(100_000), file.write(b"damage")
-    wipe_two_machines(job, disk / "store")
-    other_bytes = shutil.disk_usage(disk).free - 75_000_000
+    # So 75 MB are free once the two are gone, which the file system may count only later.
+    wiped_bytes = allocated_bytes(disk.glob("store/machine-[02]/*/*"))
+    other_bytes = shutil.disk_usage(disk).free + wiped_bytes - 75_000_000
     subprocess.run(["fallocate", "-l", str(other_bytes), disk / "other"], check=True)
+    wipe_two_machines(job, disk / "store")
     job.wait_for_output("room is short")
     (folder / "hold-4").unlink()
     assert job.wait(60) == 1 and "is kept" in job.cause if is_damaged else ends_right(job)

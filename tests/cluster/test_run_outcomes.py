@@ -534,3 +534,29 @@ def test_a_failed_nbody_is_guarded_only_if_it_has_steps_to_lose(start, folder, b
     other = nbody("--velocity", 0)
     assert other.wait() == 2 and "would replace an unfinished run" in other.cause
     nbody("--velocity", 0, "--steps", 4, "--resume").succeeds()
+
+
+MADE_AT_THE_TOP = """
+import os, time, epocharray
+job = epocharray.join()
+x = job.array("x", 10, "i8")
+def add(phase):
+    while step == 3 and os.path.exists("stop-3"):
+        print("waiting", flush=True)
+        time.sleep(1)
+    x[:] = x[:] + 1
+for step in range(5):
+    {again}
+    job.phase("add", add)
+print("sum", job.phase("look", lambda phase: phase.max("x", x[0]))["x"])
+"""
+
+
+def test_the_advice_for_a_handle_whose_array_was_dropped_during_a_stop_works(run, start, folder):
+    (folder / "counts.py").write_text(MADE_AT_THE_TOP.format(again=""))
+    cut_short(folder, "stop-3", lambda: run("store", *PROGRAM))
+    start("drop", "x", "--dir", "store").succeeds()
+    refused = run("store", "--resume-changed", *PROGRAM)
+    assert refused.wait() != 0 and "just before the phase that needs it" in refused.cause
+    (folder / "counts.py").write_text(MADE_AT_THE_TOP.format(again='x = job.array("x", 10, "i8")'))
+    assert "sum 2" in run("store", "--resume-changed", *PROGRAM).succeeds().stdout

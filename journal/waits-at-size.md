@@ -33,6 +33,22 @@ The usual prepare took 1.2 ms. The last one was nearly always on one of three ma
 The root and each of its children send them to 20 machines in turn, which is about 4 s at 150 MB/s. Merging them takes the root 1.1 s, mostly while it waits anyway, and applying them takes each worker 0.4 s.
 With more than 256 of these VMs, a packet to a peer that has been silent for half a minute can also take seconds. That may be why phases that meet new peers took four times as long among 400.
 
+## What was changed
+
+| Change | By itself |
+|---|---|
+| **No cheap save among a loop's first and last items:** until half of the threads have ended one, and once fewer than two rounds wait. Their holds say little about the cost. A loop that has been aborted still saves. | Would have spared the run above 3.7 s in the load, and about 3 in the step. |
+| **No overdue save that the loop's end makes worthless.** A save protects only against a failure before that end, so it must cost less than the unsaved time, times the time left, over 600 s. After 180 s it comes anyway. | Among 400, the load would have saved after about 90 s, shortly before its end. By the figures of [full-size.md](full-size.md) that is 12 s. |
+| **A loop's last sync counts as a dear save,** if it takes over 2 s. Otherwise the sort would find out by a save of its own what the load no longer shows. | About 12 s among 400, likewise. |
+| **An item that is handed back asks for no save.** If it has written, it waits for the end of the others, and is handed back only if it is two more rounds late. | About 5 s in the sort above. |
+| **A round's messages travel deflated from 16 KiB on.** | The load's lists among 400 shrink from 14.4 MB to 1.6, in 16 ms. That should save 3.5 s. |
+| **While a sync waits, a stalled replica is left after 1 s,** and not 2. | In the simulator such a sync ends a second sooner. A disk that stands still holds up its own prepare all the same. |
+| **A thief reads its victim's extents from their backups,** unless those answer far later. The victim is behind, has all its thieves' reads and writes, and hardly has those blocks cached. | Not shown: on a busy machine the rig's step took 18.1, 23.2 and 38.9 s without it (equal hosts, `cpu`, `moving`), and 18.9, 24.4 and 32.3 with it, in one run each. |
+
+The seconds in that table are read off the records or counted. **None of these changes has run on separate machines.**
+
+**A wrong guess.** The rule on a loop's end first held for cheap saves too. A pass of 6 s on one host would then never have saved, although a save there costs 50 ms.
+
 ## Not done
 
 | | Would save | Why not |
@@ -40,3 +56,7 @@ With more than 256 of these VMs, a packet to a peer that has been silent for hal
 | Merging the phases that only drop or create an array into their neighbours | 5 of 27 short syncs, of 0.06 s each among 100 and about 0.2 among 400 | A replay goes by the phases' names, so no large run that an earlier release has stopped could be resumed. |
 | No wait for the prepare of a worker whose blocks don't change | At most 25 ms of 100 | An opening relies on every member's prepare record to find a commit, and a disk without one counts as behind. The gain would not reach the mark, and no short phase of the job waited for it. |
 | Smaller buckets, or shorter last runs | Half of the tails | Other buckets give other bits. Each further run adds 400 extents to the load's commit, and a piece to every bucket. |
+| For each cell of the load's routing grid, a tree of only the planes that cut it ([unmerged/pruned-planes.patch](unmerged/pruned-planes.patch)) | Nothing | With 22,400 buckets a clustered point descends 13 levels from the grid, in 48 to 57 ns. The pruned trees take 3 MB and miss the cache: 83 ns. With 5,700 buckets it was 40 for 37, and with 224 it was 16 for 15. All of the routing is about 5 s of the load. |
+| Merging the children's lists at the root in pairs | About 1 s, once | Too little for another order of merging in every round. |
+| Handing back a run of the load while it is written | 3 to 5 s in the rig's `link` | It would have to discard what it has written, or the thief would send its copies through the slow link. Among 400 the further sync and item would take about as long as they save. |
+| Touching the cache's memory during the phases before the load | About 3 s | Fresh pages took 12% of a machine in the load's first 28 s. Not tried. |

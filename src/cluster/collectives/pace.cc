@@ -18,8 +18,8 @@ constexpr double kCaution = 1.5;
 constexpr double kLeastPartLeft = 0.25;
 /// A thief's item costs more than a usual one, and the thief has to finish its own first.
 constexpr double kRoundsToStartAgain = 2;
-/// The others' last items, which are mostly stolen ones, and a sync.
-constexpr double kRoundsUntilSave = 2;
+/// For the others' last items. With any more, an item that stands still near its end would stay.
+constexpr double kRoundsUntilSave = 1;
 
 double ratio(double a, double b) { return b > 0 ? a / b : 0; }
 

@@ -57,7 +57,7 @@ TEST(Pace, ItemsThatTakeNoCpuTimeSayNothing) {
 TEST(Pace, AnItemIsHandedBackOnlyIfItWouldEndSoonerElsewhere) {
   EXPECT_TRUE(outlook(5, 0).should_hand_back({.wall_s = 22, .cpu_s = 2.2}));
   EXPECT_FALSE(outlook(5, 0).should_hand_back_at_save({.wall_s = 22, .cpu_s = 2.2}));
-  EXPECT_TRUE(outlook(10, 0).should_hand_back_at_save({.wall_s = 22, .cpu_s = 1.1}));
+  EXPECT_TRUE(outlook(16, 0).should_hand_back_at_save({.wall_s = 40, .cpu_s = 5}));
   EXPECT_FALSE(outlook(5, 4).should_hand_back({.wall_s = 22, .cpu_s = 2.2}));  // There is time.
   EXPECT_FALSE(outlook(5, 0).should_hand_back({.wall_s = 40, .cpu_s = 4}));    // It is nearly done.
   EXPECT_FALSE(outlook(1, 0).should_hand_back({.wall_s = 90, .cpu_s = 45}));   // It is only large.

@@ -71,6 +71,8 @@ None of these cures has been measured on 400 machines.
 
 ## What is left
 
+[even-disks.md](even-disks.md) has since taken up item 1, and [waits-at-size.md](waits-at-size.md) has changed when a loop saves.
+
 1. **The fullest of 400 disks held 1.19 times the mean,** and 1.13 times the median, where 1.1 is wanted. Its quota was far away, so the rule on disks that fill ahead was not at work.
 2. **A save is still a barrier.** It would cost little only if the work of the next epoch could go on during the drain and the commit.
 3. An item is handed back only at a safepoint. Behind a slow link one read can take 10 s and more, and what an item has written must still leave. That is the load's tail in `link`, and most of what `moving` loses.

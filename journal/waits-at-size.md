@@ -40,14 +40,31 @@ With more than 256 of these VMs, a packet to a peer that has been silent for hal
 | **No cheap save among a loop's first and last items:** until half of the threads have ended one, and once fewer than two rounds wait. Their holds say little about the cost. A loop that has been aborted still saves. | Would have spared the run above 3.7 s in the load, and about 3 in the step. |
 | **No overdue save that the loop's end makes worthless.** A save protects only against a failure before that end, so it must cost less than the unsaved time, times the time left, over 600 s. After 180 s it comes anyway. | Among 400, the load would have saved after about 90 s, shortly before its end. By the figures of [full-size.md](full-size.md) that is 12 s. |
 | **A loop's last sync counts as a dear save,** if it takes over 2 s. Otherwise the sort would find out by a save of its own what the load no longer shows. | About 12 s among 400, likewise. |
-| **An item that is handed back asks for no save.** If it has written, it waits for the end of the others, and is handed back only if it is two more rounds late. | About 5 s in the sort above. |
+| **An item that is handed back asks for no save.** If it has written, it waits for the end of the others, and is handed back only if it is one more round late. | About 5 s in the sort above. |
 | **A round's messages travel deflated from 16 KiB on.** | The load's lists among 400 shrink from 14.4 MB to 1.6, in 16 ms. That should save 3.5 s. |
 | **While a sync waits, a stalled replica is left after 1 s,** and not 2. | In the simulator such a sync ends a second sooner. A disk that stands still holds up its own prepare all the same. |
 | **A thief reads its victim's extents from their backups,** unless those answer far later. The victim is behind, has all its thieves' reads and writes, and hardly has those blocks cached. | Not shown: on a busy machine the rig's step took 18.1, 23.2 and 38.9 s without it (equal hosts, `cpu`, `moving`), and 18.9, 24.4 and 32.3 with it, in one run each. |
 
 The seconds in that table are read off the records or counted. **None of these changes has run on separate machines.**
 
-**A wrong guess.** The rule on a loop's end first held for cheap saves too. A pass of 6 s on one host would then never have saved, although a save there costs 50 ms.
+On the rig, all of them together: 21e53a53 against 2bbf92f7, in three alternating runs of eight jobs at once on a quiet machine of 32 cores. These are times over the ideal, and all digests were equal.
+
+| | Before | After | Mark |
+|---|---|---|---|
+| Equal hosts, s | 40.4 to 43.7 | 40.7 to 43.4 | |
+| `link` | 1.16, 1.18, 1.18, 1.17, 1.18, 1.18 | 1.16, **1.48** with two rollbacks, 1.17, **1.38**, 1.27, 1.15 | 1.3 |
+| `mixed` | 1.13, **1.36**, **1.35**, 1.26, 1.27, **1.33** | 1.27, 1.14, 1.16, 1.20, 1.22, 1.19 | 1.3 |
+| `cpu` | **1.28**, 1.11, 1.15 | **1.16**, 1.12, **1.18** | 1.15 |
+| `disk` | 1.10, 1.13, 1.08 | 1.02, 1.06, 1.09 | 1.15 |
+| All eight jobs' seconds | 444, 430, 421 | 435, 423, 417 | |
+
+So `mixed` is better, the sum is within its range, and **`link` was worse in three jobs of six,** each time in the step. The likely cause is the second wrong guess below, which was mended afterwards and **not timed again.**
+The other suspect is the thief, which may turn to a backup behind a slow link whose weight has come back. `moving` still misses its mark of 1.5: single runs on a busy machine gave 1.53, 1.68 and 1.69.
+The rig's passes are too short for any save by time, so it does not show those rules.
+
+**Wrong guesses.** An item that had written first had to be two more rounds late. But the estimate of an item's rest is at most four rounds once it has used its usual CPU time, so one that stood still in its writes was never handed back.
+
+And the rule on a loop's end first held for cheap saves too. A pass of 6 s on one host would then never have saved, although a save there costs 50 ms.
 
 ## Not done
 

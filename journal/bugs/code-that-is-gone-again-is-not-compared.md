@@ -16,7 +16,7 @@ Whether a process had that library is itself saved as a piece of code. If it had
 | Refusing whenever the loader's counters show an unload | glibc, MPI and every failed `dlopen` count too. This is now only the way out for a process without the hook. |
 | `PySys_AddAuditHook` in the library's constructor | Tried. `python -X dev` changes its allocator afterwards, and crashes when it frees the hook. So the hook is added when Python first opens a file of code. |
 
-AddressSanitizer refuses to start behind a preloaded library, so ours turns that check off by `__asan_default_options`. The scan of the garbage collector's objects is gone.
+AddressSanitizer refuses to start behind a preloaded library, so ours turns that check off by `__asan_default_options`. A check found that a program with its own such function could then not start, so the launcher also adds to `ASAN_OPTIONS`. The scan of the garbage collector's objects is gone.
 
 **Left.** A library that was opened with `RTLD_DEEPBIND` calls glibc's `dlclose` itself. Without the hook, a worker's restart within one job does not compare unloaded code.
 

@@ -27,7 +27,7 @@ std::string state_of(const fs::path& file, bool has_stamp) {
          fs::canonical(file, ignored).string();
 }
 
-/// The launcher's own value of the variable keeps its precedence.
+/// The launcher's own value of the variable comes first.
 std::string appended(const std::string& variable, const std::string& entry) {
   const char* own = getenv(variable.c_str());
   return variable + "=" + (own != nullptr && *own != '\0' ? std::string(own) + ":" : "") + entry;
@@ -40,9 +40,12 @@ std::vector<std::string> hook_environment() {
   const fs::path prefix = fs::read_symlink("/proc/self/exe", ignored).parent_path().parent_path();
   const fs::path hook = prefix / "lib/libepocharray_hook.so";
   if (!fs::exists(hook, ignored)) return {};
-  if (hook.native().find(' ') == std::string::npos) return {appended("LD_PRELOAD", hook)};
+  // The hook says this too, for wrappers that set the variable. But a program may hide its default.
+  const std::string for_asan = appended("ASAN_OPTIONS", "verify_asan_link_order=0");
+  if (hook.native().find(' ') == std::string::npos) return {appended("LD_PRELOAD", hook), for_asan};
   // The loader splits LD_PRELOAD at spaces too.
-  return {appended("LD_PRELOAD", hook.filename()), appended("LD_LIBRARY_PATH", hook.parent_path())};
+  return {appended("LD_PRELOAD", hook.filename()), appended("LD_LIBRARY_PATH", hook.parent_path()),
+          for_asan};
 }
 
 CodeWatch::CodeWatch(const JobOptions& options) {

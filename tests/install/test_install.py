@@ -84,6 +84,7 @@ def test_the_folder_of_make_dist_has_every_product_and_can_be_moved(folder, shel
 UNLOADS = """
 #include <dlfcn.h>
 #include <epocharray/epocharray.h>
+const char* __asan_default_options(void) { return "detect_leaks=0"; }
 static ea_status nothing(ea_phase* phase, void* context) { return EA_OK; }
 int main(int words, char** word) {
   ea_job* job;
@@ -99,7 +100,6 @@ def test_a_resume_compares_what_a_sanitized_c_program_unloads(folder, shell):
     (folder / "unloads.c").write_text(UNLOADS)
     printed = shell(f"""cmake --install {BUILD} --prefix 'a prefix' >/dev/null
         cc -fsanitize=address unloads.c $(pkg-config --cflags --libs epocharray) -o unloads
-        export ASAN_OPTIONS=detect_leaks=0
         for step in 1 1 2; do
           echo "int step = $step;" | cc -shared -xc - -o model.so
           'a prefix/bin/epocharray' run --resume --workers 1 --dir store -- ./unloads 2>&1 &&

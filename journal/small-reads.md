@@ -81,6 +81,6 @@ epoch would never be cached. A commit takes the changed blocks out of it.
 
 Two kinds of small checkout still took the whole block. A `write` needs the present bytes, and loaded their block. And once a worker had written anything in a block, every read of it
 asked a replica for the whole block with those writes on top. Both now follow the rule for parts. The first fetches its part while its claim is on the way. The second looks at
-which bytes were written, as long as the worker remembers them: up to 256 stretches in an extent. The planted `part-hides-an-earlier-write` breaks that look.
+which bytes were written, as long as the worker remembers them: up to 256 stretches in an extent. The planted `part-hides-an-earlier-write` breaks that look, and seed 48 of `simulate` catches it.
 
 A hit in the [lines](line-cache.md) goes through the loop, and costs a hundred times a hit of a block. So every 32nd such hit of a block loads it. Without that, a loop over one record would have stayed slow for ever.

@@ -28,8 +28,11 @@ Step 2 is where the store first gives space back, which the step then takes agai
 `nbody` had 20 million points, 2 steps, and 16 workers of 48 MiB. Its CPU time fell from 158 s to 124. The job's stayed at 438, and the compute thread was busy for only 0 to 3% less: the gains of the Zen 5 below hardly showed.
 Steps 4 and 5 are as slow as before. [disk-io.md](disk-io.md) found such slow spells with plain writes too.
 
-**So a release is now put off for up to 30 s, while 32 MiB are written in every 5 s.** In five steps of an `nbody` of 5 million points, the stores then punch 283 holes for 2,109, and allocate 1.5 GB for 2.3. That rule itself was not timed on the quiet machine, and nor was a job with its checks, in which some releases are untimed.
+**So a release of 32 MiB or more is now put off for up to 30 s, while 32 MiB are written in every 5 s.** That rule itself was not timed on the quiet machine, and nor was a job with its checks, in which some releases are untimed.
 Workers that share a file system now hold more of their peaks at the same time. The sum of those is what `bench job` reports, and it was 2.64 to 2.68 times the array, for 2.66 to 2.72.
+
+At first small releases waited too. Five steps of an `nbody` of 5 million points then punched 283 holes for 2,109. But one `bench job --unkind` of 7.5 million points, with 4 workers of 64 MiB, peaked at 3.01 times the array.
+Four more took 2.73 to 2.86, and six without the delay 2.77 to 2.84. We did not find the cause. Short gaps that stay would explain it, so small releases go at once again.
 
 Most misses of nodes come in chains, at a worker's first batch and in sparse regions. Each link of a chain is known only when the one before has arrived.
 

@@ -21,7 +21,7 @@ constexpr auto kReleasePause = std::chrono::milliseconds(100);
 /// only after this delay. Space that is reused by then is neither released nor allocated again.
 constexpr uint64_t kLargeReleasePages = (32 << 20) / kPageBytes;
 constexpr auto kLargeReleaseDelay = std::chrono::seconds(5);
-/// While that much is written within each such delay, any release is put off, up to this long. It
+/// While that much is written within each such delay, it is put off again, up to this long. It
 /// would slow the writes, which will soon take the space again (journal/solver-0.4.md).
 constexpr auto kLongestReleaseDelay = std::chrono::seconds(30);
 
@@ -253,9 +253,10 @@ void SlotPool::after_commit(uint64_t written_pages, uint64_t freed_pages) {
   const TrimPolicy::Commit commit{written_pages, freed_pages, allocated_pages() - unused, unused};
   const uint64_t excess = policy_.pages_to_release(commit, whole_blocks(kMinStepPages));
   if (!pages_to_keep_) {
-    if (excess >= kLargeReleasePages) release_from_ = loop_.now() + kLargeReleaseDelay;
-    release_by_ = loop_.now() + kLongestReleaseDelay;
-    taken_lately_ = excess >= kLargeReleasePages ? 0 : written_pages;
+    const bool is_large = excess >= kLargeReleasePages;
+    if (is_large) release_from_ = loop_.now() + kLargeReleaseDelay;
+    release_by_ = is_large ? loop_.now() + kLongestReleaseDelay : loop_.now();
+    taken_lately_ = 0;
   }
   pages_to_keep_ = excess > 0 ? std::optional(allocated_pages() - excess) : std::nullopt;
   grown_this_epoch_ = 0;

@@ -26,7 +26,10 @@ Taking another attempt's files broke the rule by which files are removed: a paus
 My first version gave each worker an even share of the whole array. The restarted one then had as much to do as in the first try, and the simulator's restore never ended. All workers now share what is left.
 A restore ends if two shares, spread over all workers, take less time than passes between two faults.
 
-**Left.** The reading back of shared files begins again after an abort. The checkpoint exists by then, but is not reported until that has ended.
+**A wrong guess.** At first commits were held until the checkpoint ended. Then I gave 12 pretend hosts a folder in which each file takes 22 s, and lost another host every 20. Each fault needed new files, so no checkpoint could end, and now the job stood still too.
+Holding and running on take turns since, in stretches that double.
+
+**Left.** No checkpoint ends if one file takes longer than passes between the losses of different hosts. The reading back of shared files begins again after an abort. The checkpoint exists by then, but is not reported until that has ended.
 
 **Tests.** `FinishAlthough`, `OutlastAnAbort` and `AreRestoredAlthough` in tests/sim/directed/checkpoints_test.cc; tests/cluster/test_checkpoints_under_strain.py; three planted bugs.
 `TakeNoMoreRoomAfterAnInterruption` counted attempts, of which two may now share a checkpoint. It counts their bytes instead.

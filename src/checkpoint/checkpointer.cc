@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "base/run_list.h"
 #include "checkpoint/choice.h"
 #include "checkpoint/format/descent.h"
@@ -14,8 +16,13 @@ namespace {
 
 constexpr Duration kPollPeriod = std::chrono::milliseconds(200);
 constexpr Duration kCheckReportPeriod = std::chrono::seconds(1);
-/// After so many aborts, the program waits for the checkpoint.
-constexpr uint32_t kInterruptionsToHold = 2;
+
+/// Whether the program waits for a checkpoint that so many aborts have interrupted: from 2 to 7,
+/// from 16 to 31, from 64 to 127, and so on. So a long checkpoint gets its time, and one that can
+/// never end does not keep the job from finishing.
+bool holds_commits_after(uint32_t interruptions) {
+  return interruptions >= 2 && (interruptions < 8 || std::bit_width(interruptions) % 2 == 1);
+}
 
 News news_of(const Part& plan, const Part& result, Duration took) {
   News news{.attempt = plan.attempt(),
@@ -53,7 +60,7 @@ Task<> Checkpointer::run(const Layout& layout, uint64_t succeeded_run,
   layout_ = &layout;
   succeeded_run_ = succeeded_run;
   schedule_.tell_if_interrupted();
-  holds_commits_ = member_.is_root() && schedule_.interruptions() >= kInterruptionsToHold;
+  holds_commits_ = member_.is_root() && holds_commits_after(schedule_.interruptions());
   Loop& loop = member_.context.loop;
   const Member::Decide decide = std::bind_front(&Checkpointer::decide, this);
   for (bool has_stopped = false; !has_stopped;) {
@@ -220,7 +227,7 @@ Task<> Checkpointer::make_plan(Part& plan) {
   }
   plan.set_epoch_of_files(manifest_.commit().epoch());
   holds_until_published_ =
-      plan.interruptions() >= kInterruptionsToHold && plan.epoch_of_files() == plan.epoch();
+      holds_commits_after(plan.interruptions()) && plan.epoch_of_files() == plan.epoch();
   plan.set_from_backups(from_backups_);
   plan.mutable_name()->set_sequence(manifest_.sequence());
   plan.mutable_name()->set_attempt(attempt_);

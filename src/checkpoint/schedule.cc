@@ -31,6 +31,7 @@ Part Schedule::wishes() const {
 }
 
 void Schedule::note_begun(const Part& plan) {
+  interruptions_ = plan.interruptions();  // So the count outlives any worker.
   // Its id differs from the attempt's, whose real end other workers may have told of.
   if_interrupted_ = {~plan.attempt(), plan.shown_epoch(),
                      "an abort interrupted it, so it is tried again with the files that still fit"};

@@ -340,6 +340,21 @@ TEST(Checkpoints, FinishAlthoughWorkersDieMoreOftenThanOneTakes) {
   }
 }
 
+TEST(Checkpoints, ThatCannotEndLetTheJobGoOn) {
+  Script job(Job::with_checkpoints({.machines = {1, 1, 1, 1}}), endless_program());
+  job.run_to_epoch(2);
+  job.cluster.checkpoints.delay_of_data = 1000s;
+  const auto epoch_after_faults = [&](int faults) {
+    for (int fault = 0; fault < faults; ++fault) {
+      job.cluster.world.run_for(3s);
+      job.faults.crash(*job.machine(fault % 4).nodes.front(), 10ms);
+    }
+    return job.cluster.oracle.ledger().commit_epoch();
+  };
+  const uint64_t held_at = epoch_after_faults(4);
+  EXPECT_GT(epoch_after_faults(12), held_at + 10);
+}
+
 TEST(Checkpoints, OutlastAnAbortThatCostsNoWorker) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Script job(Job::with_checkpoints({.seed = seed, .machines = {1, 1, 1, 1}}), endless_program());

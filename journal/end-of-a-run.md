@@ -31,7 +31,7 @@ been restarted, and that case exists already. The record keeps the last members 
 under its old rank while another has written under that rank already. After the barrier, every process of the first try has exited before the second begins.
 
 **Fail whenever the size has changed since the program asked.** That is the shortest rule. But `if job.rank == 0: print(job.size)` in a program's first lines would then fail every job that loses a machine,
-hours later. So a change in an earlier phase only causes a replay. It fails the job only if a worker has kept both a rank and a size, and that rank no longer exists: such a program may have written
+hours later. So a change in an earlier phase only causes a replay. It fails the job only if a worker has kept a rank that no longer exists, and has asked for a size, be it the new one (which the independent check found missing): such a program may have written
 a part that no replay replaces. A rank alone selects no part of the data.
 
 **Who gathers.** If every launcher read all tallies, 400 hosts would read 160,000 keys in each round. So rank 0's launcher reads them, and writes one verdict. Nothing is decided by silence except failure.

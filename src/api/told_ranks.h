@@ -70,9 +70,9 @@ class ToldRanks {
       const auto absent = int(std::ranges::count_if(now_.end.left_out_in, was_in_end));
       most = std::max({most, end_size_, now_.size + absent});
     }
-    // The program may have kept both since an earlier phase, and the job no longer has that rank.
+    // The program may have kept a rank that the job no longer has, and choose a part with a size.
     if (!ranks_.empty() && !sizes_.empty() && *ranks_.rbegin() >= now_.size)
-      most = std::max(most, *sizes_.rbegin());
+      most = std::max({most, *sizes_.rbegin(), *ranks_.rbegin() + 1});
     if (most > now_.size) return most;
     // A file's name may hold the size.
     return is_size_told_in_end_ && end_size_ != 0 ? end_size_ : now_.size;

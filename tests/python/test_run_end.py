@@ -94,7 +94,7 @@ open(f"after-{{rank}}", "w").write(str(size))
 
 
 def test_a_rank_that_was_kept_over_a_loss_is_asked_for_again(run, folder):
-    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again="size = job.size")
+    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again="size = 3")
     run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
     assert has_all_parts(folder, 3, ["after"])
 
@@ -106,9 +106,15 @@ def test_a_rank_and_a_size_that_were_kept_over_a_loss_fail_the_job(run, asks_aga
     assert job.wait(90) == 1 and "4 ranks, and 3 are left" in job.cause
 
 
+def test_so_does_a_kept_rank_beside_the_new_size(run):
+    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again="size = job.size")
+    job = run(source, "--max-restarts", 0, "--failure-timeout", 2)
+    assert job.wait(90) == 1 and "4 ranks, and 3 are left" in job.cause
+
+
 def test_a_kept_rank_is_not_hidden_by_a_later_question(run, folder):
     source = LOSES_A_WORKER.format(asks="rank = job.rank",
-                                   asks_again="size = job.size; print('rank', job.rank)")
+                                   asks_again="size = 3; print('rank', job.rank)")
     job = run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
     assert has_all_parts(folder, 3, ["after"]) and "repeat the program's end" in job.stderr
 
@@ -142,7 +148,7 @@ def test_the_librarys_own_calls_keep_no_size_for_the_program(start, folder, cach
 
 
 def test_the_librarys_own_calls_do_not_hide_an_old_rank(run, folder):
-    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again=CALLS + "; size = job.size")
+    source = LOSES_A_WORKER.format(asks="rank = job.rank", asks_again=CALLS + "; size = 3")
     run(source, "--max-restarts", 0, "--failure-timeout", 2).succeeds(90)
     assert has_all_parts(folder, 3, ["after"])
 

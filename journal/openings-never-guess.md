@@ -66,3 +66,15 @@ Of 100,000 seeds, 73 failed at 0.3.0. Those that were read:
 | 400058868 | The simulator's stand-in for workers lets a root that was overtaken overwrite the winner's prepare. Real workers refuse that. | [Mended later](bugs/rare-seeds-of-the-simulators-stall.md) |
 | 400022165, 400053839 | Another job takes two of four hosts. An earlier job had the same list and another `--dir`, so the folders no longer tell the jobs apart. The launchers refuse the "two stores", and end just after the operator's restart. | Open |
 | 400012179 | A host has promised itself to an opening that was abandoned, with a higher number than the one that took effect. It stays out until the next opening. | [Mended later](bugs/rare-seeds-of-the-simulators-stall.md) |
+
+## A crash before a new store's first commit
+
+Two stops remain: the host that makes the first ledger crashes before that has three voters, or a rack with half of the voters does. The others then wait for all listed hosts, as at any first start.
+
+| Idea | Why it was not built |
+|---|---|
+| Remember that the silent host was empty | A late launcher can't vouch that it did not commit with that host before it was wiped. One more failure would begin a second store. |
+| The same, if every launcher that offers has run since | The silent host may only be cut off, and hold the old ledger. An empty host forgets its promises at a restart, and could join it. |
+| Keep `--new` in force after the first ledger | Hosts that were late may have joined that ledger, which a majority has already confirmed. |
+
+Each would trade a wait in a start's first seconds, which loses nothing, for a second store after two failures.

@@ -19,6 +19,11 @@ Of 100,000 seeds, 73 failed at 0.3.0. Most of those [were the simulated operator
 | 400058868 | The stand-in for workers let a root that was overtaken overwrite the winner's prepare. A real one has lost its view change by then. | The stand-in looks at the ledger first. No check has changed. |
 | 400022165, 400053839 | Two jobs with the same list, on hosts that an earlier job has used with another `--dir`. The launchers rightly refuse "two stores", and end just after the simulated operator has looked. | None. These seeds no longer show it, and no new one has. |
 
+Seed 530008328 was the stand-in's fault again, with a swap that was still under way. It now looks at the leader's log too.
+
+**After all this, 3 of 100,000 new seeds fail,** from 540000000 on. 540007349 and 540015956 are the [last step of a drain](../../tests/known_bugs/leaders-crash-in-the-last-step-of-a-drain-ends-the-ledger).
+540098196 ends in the [wait for a second listed host](../../tests/known_bugs/replaced-host-does-not-outlast-a-second-loss), with its advice. Why the simulated operator did not follow that was not traced.
+
 **Rule: a host takes a promise back only on its coordinator's word that the opening is abandoned.** An opening takes effect with the coordinator's own promise, which comes last. The process that gives up before that keeps the opening's id in its memory, and tells it.
 So no disk that was put back can say so falsely. The promise stays in the host's list, where it can only raise a doubt. If the coordinator has died too, the host still stays out until the next opening.
 The planted bug `launcher-kept-promise-is-taken-back` goes by the coordinator's silence about the opening. Seed 4 catches it, by a new check on each host's record. Without that check, 150 s of seeds did not: the quorums hide it until a second fault.

@@ -46,14 +46,18 @@ Its first run showed that a look at the head must not share a task with the poll
 
 ## The marks
 
-`tests/promises/time_checkpoints.py` runs the main job on 12 pretend hosts, with 5.7 million points. Each is one run, on a machine with a load of 40 to 60 from other work.
+`tests/promises/time_checkpoints.py` runs the main job on 12 pretend hosts, with 5.7 million points. Each row is one run, on a machine with a load of 30 to 300 from other work.
 
 | | Clean | With faults | |
 |---|---|---|---|
 | 2 and then 3 voters of etcd are destroyed at once; `--unavailable-timeout 20` | 121 s | 236 s, with the same digests | It went back 24.5 and 29.2 s after the losses. |
+| The same with another seed | 185 s | 299 s, with the same digests | 24.4 and 29.4 s |
 | One host is wiped or restarted every 20 s, and a checkpoint is due every 30 | 102 s | 106 s, with the same digests | Each checkpoint was saved within 3.4 s of being due. |
 
-Those checkpoints are too short to meet a fault often. [Slow ones](bugs/frequent-faults-starve-a-checkpoint.md) are tested with a folder that takes 5 or 6 s for each file.
+Those checkpoints are too short to meet a fault often. With a folder in which each file takes 14 s, two of four were interrupted, and all were saved within 26 s of being due. That run's digests were not compared.
+With 22 s, which is longer than passes between two faults, [none ends](bugs/frequent-faults-starve-a-checkpoint.md).
+
+**Not covered,** by reading: if the new ledger is lost before the restore has committed, its opening waits for every listed host, as for any store without a commit. The job then ends, and erases nothing.
 
 ## Room and outputs
 

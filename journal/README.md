@@ -19,6 +19,8 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [chunks.md](chunks.md) | Python arrays that are stored in tiles |
 | [pages-and-deltas.md](pages-and-deltas.md) | How a small read takes only its pages, and a small write saves only its bytes |
 | [sync.md](sync.md) | A sync that costs what was changed, not what is stored |
+| [page-checksums.md](page-checksums.md), [line-cache.md](line-cache.md) | A first small read that takes one page; keeping busy records of cold blocks |
+| [waiting-for-ones-own-reply.md](waiting-for-ones-own-reply.md) | What a lone miss and a lone claim cost, and asking ahead |
 | [cache.md](cache.md), [cache-policy.md](cache-policy.md), [pressure.md](pressure.md) | Hits without locks; what to evict; caches that are mostly pinned |
 | [read-path.md](read-path.md) | What a hit and a miss cost |
 | [hot-blocks.md](hot-blocks.md) | A block that a thousand workers want at once |
@@ -56,9 +58,12 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [racks.md](racks.md) | Where copies, confirmations and etcd's members go, so that a rack may be lost |
 | [named-runs.md](named-runs.md) | What a finished run does when it is repeated, and how many a store remembers |
 | [heads.md](heads.md) | Which store carries a run on |
+| [going-back.md](going-back.md) | Going back to a checkpoint in a running job |
 | [end-of-a-run.md](end-of-a-run.md) | When a run has succeeded, and what follows a loss in its last lines |
 | [what-a-run-has-used.md](what-a-run-has-used.md) | How a resume knows that its code, files, folders and outputs are still the run's |
 | [full-disks.md](full-disks.md) | Outlasting a disk that fills while the others have room |
+| [even-disks.md](even-disks.md) | Keeping the disks even, far below their quotas |
+| [slowest-requests.md](slowest-requests.md) | The slowest checkouts while a machine fails |
 | [sick-machines.md](sick-machines.md) | Telling a sick machine from a busy one, and taking it out |
 | [taking-a-machine-out.md](taking-a-machine-out.md) | The least rule that drops a lossy host, in place of the judge |
 | [starved-machines.md](starved-machines.md) | How long to wait for a silent machine, and what slow machines cost a sync |
@@ -107,6 +112,8 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [scaling-0.2.md](scaling-0.2.md) | Where the main job's time goes on separate machines now |
 | [where-the-time-goes.md](where-the-time-goes.md) | When the machines finish each phase, and why the last ones are last |
 | [full-size.md](full-size.md) | Where the time goes at 3 TB on 400 machines |
+| [waits-at-size.md](waits-at-size.md) | What the job waits for between its loops, on 100 machines |
+| [solver-0.4.md](solver-0.4.md) | What a step waits for, and the solver's last few percent |
 | [queues-and-moves.md](queues-and-moves.md) | How one slow connection or replica delays only the bytes that must pass through it |
 | [weights.md](weights.md) | How slow machines get less without a verdict, and without herds |
 | [pace.md](pace.md) | Which items a slow worker begins or gives up, and how often 400 machines save |
@@ -134,6 +141,9 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [comoving-steps.md](comoving-steps.md) | Choosing the step, drifting round a box, and following an expanding universe |
 | [snapshots.md](snapshots.md) | Snapshots in and out, and the columns that a run does not change |
 | [catalogues.md](catalogues.md) | Bad rows, masses in grams, and compressed files |
+| [parquet.md](parquet.md) | Using Arrow beside the system's libraries, and one Parquet file from many writers |
+| [meshes.md](meshes.md) | A transform, a deposit and initial conditions out of core |
+| [haloes.md](haloes.md), [joins.md](joins.md) | Centres and spheres of haloes that exceed the cache; kept and carried columns |
 | [notebooks.md](notebooks.md) | Science calls from Python that use all cores and can be interrupted |
 | [small-calls.md](small-calls.md) | Searches in the caller's process, and a tree that is built once |
 | [checkpoints.md](checkpoints.md) | Writing checkpoints while the program runs, and restoring one onto other hosts |
@@ -160,6 +170,7 @@ Most entries use words that the code has since replaced: [words.md](words.md) tr
 | [checks-0.3.md](checks-0.3.md) | What the checks ran and counted after 0.2.0 |
 | [checks-0.4-stores.md](checks-0.4-stores.md), [checks-0.4-runs.md](checks-0.4-runs.md), [checks-0.4-inputs.md](checks-0.4-inputs.md) | Independent checks of the fixes after 0.3.0, and of the fault tests that changed with them |
 | [check-of-slow-machines.md](check-of-slow-machines.md) | An independent check of resent and moved writes, of one copy, and of runs in memory |
+| [check-of-pages-and-going-back.md](check-of-pages-and-going-back.md), [review-of-changed-tests.md](review-of-changed-tests.md) | An independent check of disk format 6 and of going back; which fault tests changed, and how |
 | [unmerged/](unmerged/README.md) | Work that is not in the product, and why |
 | [soak.md](soak.md) | What grows in two hours |
 | [review.md](review.md), [read-through.md](read-through.md) | What reading the code found, and how it was reshaped |

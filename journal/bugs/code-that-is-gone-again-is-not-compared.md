@@ -6,7 +6,8 @@ That code was changed during a stop, and the resume exited with 0 and a mixed an
 **Cause.** The worker asked the loader only before each phase and commit, and had no hook in Python before its import.
 
 **Fix.** The launcher preloads one small library (src/launcher/hook). It has a `dlclose` that notes what is loaded, and it adds an audit hook to Python before any file runs.
-Whether a process had that library is itself saved as a piece of code. If it had not, and is Python or has unloaded anything, a resume is refused without `--may-differ unloaded-code`.
+A process that lacks that library, and is Python or has unloaded anything, says so in a piece of code. If one of the run or of its resume does, the resume is refused without `--may-differ unloaded-code`.
+At first, having the library was itself compared. That kept a host out of its job if only its wrapper set `LD_PRELOAD`, even with a program that unloads nothing. The fault `fail_reads_for_good` of tests/promises showed it.
 
 | Option | Why not |
 |---|---|

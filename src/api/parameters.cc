@@ -73,10 +73,12 @@ std::optional<std::string> Parameters::compare_with(const Metadata& metadata, ui
   const std::lock_guard lock(mutex_);
   if (reloaded_file_) return why_code_is_refused(*reloaded_file_);
   const auto of_code = [](const char* name) { return kOfCode + std::string(name); };
-  if (is_job_new && sync_ == Sync::all && unsaved_.contains(of_code(kHook)) &&
-      metadata.parameter_of(run, of_code(kUnseenCode)) != nullptr) {
-    return why_code_is_refused(kHook);
+  if (is_job_new && sync_ == Sync::all && unsaved_.contains(of_code(kHook))) {
+    if (metadata.parameter_of(run, of_code(kUnseenCode)) != nullptr)
+      return why_code_is_refused(kHook);
+    is_resume_ = metadata.parameter_of(run, of_code(kHook)) != nullptr;
   }
+  if (is_resume_ && unsaved_.contains(of_code(kUnseenCode))) return why_code_is_refused(kHook);
   for (auto mine = unsaved_.begin(); mine != unsaved_.end();) {
     const bool is_code = files_.contains(mine->first);
     const std::string* saved =

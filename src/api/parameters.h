@@ -38,6 +38,7 @@ class Parameters {
   std::map<std::string, std::string> declared_, unsaved_;
   std::map<std::string, std::string> files_;  // Of code, by its parameter's name.
   std::optional<std::string> reloaded_file_;  // It has been loaded in two versions.
+  bool is_resume_ = false;                    // An earlier job has saved the run's code.
   std::atomic<Sync> sync_ = Sync::all;
 };
 

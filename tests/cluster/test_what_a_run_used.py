@@ -200,6 +200,17 @@ def test_a_resume_is_refused_if_a_wrapper_has_dropped_the_hook(run, folder, unwa
     finish(folder, run("--resume", *advice, *words, workers=3))
 
 
+def test_a_worker_whose_wrapper_drops_the_hook_rejoins_its_job(run, folder):
+    (folder / "wrapper").write_text(
+        f"if [ -e unwatched ]; then unset LD_PRELOAD; fi; exec {sys.executable} adds.py")
+    job = run("--", "sh", "wrapper", workers=3)
+    wait_for_holders(job, 3)
+    (folder / "unwatched").touch()
+    job.signal_machine("machine-2", signal.SIGKILL)
+    wait_for_holders(job, 4)
+    finish(folder, job)
+
+
 @pytest.mark.parametrize("store", ["store", "new"])
 def test_resume_changed_takes_new_code_and_holds_the_run_to_that(run, write, folder, store):
     words = "--run", "r", "--checkpoint", "saved", *PROGRAM

@@ -44,7 +44,7 @@ struct Loaded {
   std::map<std::string, std::string> extensions;  ///< Their names, by file.
   std::map<std::string, std::string> files;       ///< By name.
   std::set<std::string> objects;                  ///< Each one's file and build id.
-  std::vector<Code> news{{kHook, kHook, take_libraries != nullptr ? "watched" : "unwatched"}};
+  std::vector<Code> news{{kHook, kHook, "compared"}};
 };
 
 Loaded& loaded() {

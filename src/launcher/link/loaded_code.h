@@ -14,9 +14,11 @@ struct Code {
   std::string digest;  ///< Of its bytes.
 };
 
-/// The name of a piece of code whose digest says whether the process has launcher/hook/hook.h.
+/// The name of a piece of code that every process has. It stands for the check of unloaded code,
+/// so that --may-differ can turn that off.
 inline constexpr char kHook[] = "unloaded-code";
-/// The name of one that a process has only if it may have used code that it has not seen.
+/// The name of one that a process has only if it lacks launcher/hook/hook.h, and may have used code
+/// that it has not seen.
 inline constexpr char kUnseenCode[] = "unseen code";
 
 /// For Python: the files that it has run so far. Call it once.

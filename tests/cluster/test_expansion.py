@@ -11,7 +11,6 @@ from numpy.testing import assert_allclose, assert_array_equal
 from scipy.integrate import quad, solve_ivp
 
 import zeldovich as ICS
-from harness import ROOT
 
 CLUSTER = ("--workers", 1, "--cache", "32MiB", "--threads", 2)
 BOX, MATTER, RADIATION = 100, ICS.OMEGA_M, 7.9e-5

@@ -41,3 +41,23 @@ The last step costs a little here, and protects a program that also has a workin
 
 **Wrong guess: that gathers should look in their own lines first.** Each worker then holds the same busy rows, and the replicas see too few repeats to keep any.
 **Nor did it pay to change when a block is read whole.** Half the price, or never, moved the figures by 0.2 at most.
+
+## On a quiet machine
+
+9ec2ba68 with and without this, [the pages' checksums](page-checksums.md), the chains of ten and [the parts for small changes](small-reads.md), which were timed only together. Three alternating runs on 32 cores.
+
+| | Without | With |
+|---|---|---|
+| `sparse`: disk bytes over those asked for | 7.19, 7.17, 7.17 | 4.47, 4.47, 4.46 |
+| ... after ten epochs | 13.68, 13.68, 13.69 | 5.59, 5.58, 5.55 |
+| ... thousand rows gathered a second | 341, 373, 362 | 568, 533, 542 |
+| ... likewise after ten epochs | 195, 200, 206 | 458, 475, 463 |
+| ... bytes written over those changed | 13.57, 13.56, 13.56 | 12.06, 12.06, 12.06 |
+| `walk --steps 20000`: disk bytes for a miss | 6,794, 6,776, 6,825 | 5,720, 5,771, 5,738 |
+| ... thousand checkouts a second | 38.7, 43.3, 42.2 | 45.2, 41.3, 44.4 |
+| `job --steps 1`, half its size: seconds | 5.06, 4.73, 5.05 | 4.91, 5.02, 5.04 |
+| ... CPU seconds | 71.3, 64.1, 66.2 | 68.9, 67.9, 67.8 |
+| ... bytes written for each point | 185.4, 185.4, 185.6 | 185.4, 185.4, 185.7 |
+| ... MiB of memory beyond the cache | 33.5, 32.6, 33.7 | 32.9, 33.6, 34.4 |
+
+`walk` shows no gain in time. That job ends before any checksum is written, so it does not show the 0.1% that a longer one writes.

@@ -22,7 +22,7 @@ It was made by reading, except where a run is named. No eased test hides a loss 
 
 ## Known bugs that were removed
 
-Twenty were removed. Their old scripts were run on the product of 739537ae, and their seeds on the simulators of 5a9f7dcd.
+Eighteen were removed. Their old scripts were run on the product of 739537ae, and their seeds on the simulators of 5a9f7dcd.
 
 | Bug | Verdict |
 |---|---|
@@ -33,7 +33,7 @@ Twenty were removed. Their old scripts were run on the product of 739537ae, and 
 | job-waits-for-two-machines-that-are-back-empty | No bug: the oracle was wrong. |
 | rare-seeds-of-the-simulators-stall | **Not all mended.** Its eight seeds pass, but have moved. 400022165, 400053839 and 73000468 had no fix. Two fixes of the launchers have no directed test, and 540098196 fails and is not fully traced. |
 | The ledger in a drain, and a damaged member beside a wiped one | Each has a directed test, which passes, as do 1,000 new seeds of each of the two faults. The last step of a drain stays a known bug. |
-| The twelve others | Their scripts pass, and each has an ordinary test. |
+| The ten others | Their scripts pass, and each has an ordinary test. |
 
 ## docs/guarantees.md
 

@@ -13,3 +13,5 @@
 **Cost.** If the host has died meanwhile, that view change waits out its window, 3 s by default.
 
 **What is left.** The others keep the copies that they pass to the returning host until the next commit. So the retry needs more room than a job that never lost the host.
+With disks that are 81% full, the job of this page fails again, though 0.3.0 finished it: tests/known_bugs/slow-host-that-is-taken-back-does-not-relieve-full-disks.
+The first guess was the host's low weight. But the job still failed when the placer ignored the weights once a disk had filled (1 run of 1), and when it always did (2 of 2).

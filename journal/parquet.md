@@ -24,3 +24,5 @@ The positions follow from a first encoding, as for CSV. Our first end of the fil
 | 10 million | 1.9; 8.7 | 2.5; 10.1 | 2.8; 11.9 |
 
 A process had 18 MB of its own, and 39 of shared libraries. No HATS catalogue that LSDB has written was at hand: the tests make theirs by the published layout.
+
+**What a review found.** A catalogue that lacked a pixel's file was read as whole, a named range index of pandas vanished unnoticed, and Spark's INT96 times wrapped beyond 2262. All three are mended.

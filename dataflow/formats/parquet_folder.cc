@@ -32,8 +32,28 @@ bool holds_rows(const fs::path& file) {
          file.filename().string().find_first_of("_.") != 0;
 }
 
+/// The pixels that a catalogue says it has, as pairs of order and number.
+std::set<std::pair<std::string, std::string>> pixels_listed_in(const fs::path& catalogue) {
+  std::ifstream lines(catalogue / "partition_info.csv");
+  std::vector<std::string> names;
+  std::set<std::pair<std::string, std::string>> pixels;
+  for (std::string line; std::getline(lines, line);) {
+    const std::vector<std::string> fields = absl::StrSplit(absl::StripAsciiWhitespace(line), ',');
+    if (names.empty()) {
+      names = fields;
+    } else if (fields.size() == names.size()) {
+      std::map<std::string, std::string> row;
+      for (std::size_t index = 0; index < names.size(); ++index) row[names[index]] = fields[index];
+      pixels.emplace(row["Norder"], row["Npix"]);
+    }
+  }
+  return pixels;
+}
+
 /// Each pixel is a file or a folder: dataset/Norder=2/Dir=0/Npix=176.parquet.
-std::vector<std::string> files_of_pixels(const fs::path& dataset) {
+std::vector<std::string> files_of_pixels(const fs::path& catalogue) {
+  const fs::path dataset = catalogue / "dataset";
+  auto missing = pixels_listed_in(catalogue);
   constexpr int kFinestOrder = 29;
   static const std::regex kPixel(R"(Norder=([12]?\d)/Dir=\d+/Npix=(\d{1,19})\D.*)");
   std::map<std::uint64_t, std::vector<std::string>> by_place;
@@ -43,6 +63,13 @@ std::vector<std::string> files_of_pixels(const fs::path& dataset) {
     std::smatch parts;
     if (!std::regex_match(within, parts, kPixel) || !holds_rows(path)) continue;
     by_place[std::stoull(parts[2]) << 2 * (kFinestOrder - std::stoi(parts[1]))].push_back(path);
+    missing.erase({parts[1], parts[2]});
+  }
+  if (!missing.empty()) {
+    throw UsageError(fmt::format(
+        "{}: {} of the pixels in its partition_info.csv have no file, such as Norder={} Npix={}. "
+        "To read only the others, name their files by a wildcard",
+        catalogue.string(), missing.size(), missing.begin()->first, missing.begin()->second));
   }
   std::vector<std::string> all;
   for (auto& [place, files] : by_place) {
@@ -81,7 +108,7 @@ std::vector<std::string> parquet_files_in(const std::string& folder) try {
   }
   const bool is_hats = fs::is_directory(catalogue / "dataset");
   std::vector<std::string> files =
-      is_hats ? files_of_pixels(catalogue / "dataset") : files_directly_in(catalogue);
+      is_hats ? files_of_pixels(catalogue) : files_directly_in(catalogue);
   if (!files.empty()) return files;
   throw UsageError(folder + ": it is a folder, but no HATS catalogue, and has no Parquet files");
 } catch (const fs::filesystem_error& error) {

@@ -27,6 +27,7 @@ std::unique_ptr<FileReader> open_file(const std::string& path) {
   pages.set_page_checksum_verification(true);
   parquet::ArrowReaderProperties batches(/*use_threads=*/false);
   batches.set_pre_buffer(false);
+  batches.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);  // Nanoseconds would wrap.
   parquet::arrow::FileReaderBuilder builder;
   PARQUET_THROW_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, pages));
   PARQUET_ASSIGN_OR_THROW(auto reader, builder.properties(batches)->Build());
@@ -55,6 +56,17 @@ bool may_have_nulls(const FileReader& file, int field) {
 
 std::string text_at(const std::shared_ptr<const arrow::KeyValueMetadata>& all, const char* key) {
   return all ? all->Get(key).ValueOr("") : "";
+}
+
+/// pandas saves an index of evenly spaced numbers only in its own description.
+Json names_of_range_indices(const parquet::FileMetaData& file) {
+  const Json pandas = Json::parse(text_at(file.key_value_metadata(), "pandas"), nullptr, false);
+  Json names = Json::array();
+  if (!pandas.contains("index_columns")) return names;
+  for (const Json& index : pandas["index_columns"]) {
+    if (index.contains("name") && index["name"].is_string()) names.push_back(index["name"]);
+  }
+  return names;
 }
 
 /// Goes through some columns of one row group, a batch at a time.
@@ -231,7 +243,8 @@ Message describe(const Message& request) {
   const auto metadata = file->parquet_reader()->metadata();
   std::shared_ptr<arrow::Schema> schema;
   PARQUET_THROW_NOT_OK(file->GetSchema(&schema));
-  Json columns = Json::array(), left_out = Json::array(), groups = Json::array();
+  Json columns = Json::array(), left_out = names_of_range_indices(*metadata),
+       groups = Json::array();
   for (int index = 0; index < schema->num_fields(); ++index) {
     const arrow::Field& field = *schema->field(index);
     std::optional<Values> values = values_of(*field.type());

@@ -8,6 +8,6 @@ To record the folder unasked would have refused every old store whose folder is 
 
 **What no file tells.** Two histories lie wholly within the older release, and leave the bytes of harmless ones that must open with no option:
 a store whose last job there had no `--checkpoint`, although an earlier one had; and a store that went on beyond its folder's first checkpoint, and is not given.
-Neither erases anything, and in the second the store is refused as outdated once it is used. docs/compatibility.md has the step.
+Neither erases anything, and in the second the store is refused as outdated once it is used. They stay [a known bug](../../tests/known_bugs/old-folder-with-one-checkpoint-passes-for-a-backup).
 
 **Tests.** The last three of tests/old_stores/test_old_stores.py.

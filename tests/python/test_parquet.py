@@ -127,7 +127,20 @@ def test_a_hats_collection_is_its_catalogues_pixels_in_order(pa, convert, start,
     for name in "sky", "sky/stars/":
         assert pa.parquet.read_table(convert(name, "out.parquet"))["id"].to_pylist() == [
             1, 2, 3, None]
+    (folder / "sky/stars/partition_info.csv").write_text("Norder,Npix\n0,1\n1,10\n1,12\n2,9\n")
+    assert "Norder=1 Npix=12" in refusal(start("import", "sky", "b", "--dir", "store"))
     assert "margin" in refusal(start("import", "sky/stars_5arcs", "b", "--dir", "store"))
+
+
+@needs_arrow
+def test_sparks_late_times_stay_and_pandas_range_of_ids_is_named(pa, convert, start, folder):
+    never = datetime.datetime(9999, 12, 31)
+    index = '{"index_columns": [{"kind": "range", "name": "id", "start": 5, "stop": 6, "step": 1}]}'
+    pa.parquet.write_table(pa.table({"end": [never]}, metadata={"pandas": index}),
+                           folder / "in.parquet", use_deprecated_int96_timestamps=True)
+    assert np.load(convert("in.parquet", "out.npy"))["end"].tolist() == [never]
+    assert "no column 'id', since" in refusal(
+        start("import", "in.parquet", "b", "--columns", "id", "--dir", "store"))
 
 
 @needs_arrow

@@ -25,6 +25,7 @@ Weights move data and items, but every sync needs every machine, and a `share` i
 It is the rule for renting skis: bear a machine until that has cost as much as being rid of it.
 
 - **Lost time** is the part of a period that the median machine's program waits, above one half. It is divided among the culprits, since dropping one of 35 gains nothing. Any other period forgives 0.2.
+- **A false alarm,** a failure timeout between two machines that are both still there, counts as a timeout of waiting. It is charged to the end that is a culprit just after it.
 - **A culprit** has a slowdown of 3.5 by its weight or by its disk's time for a request, or of 2 by the heartbeats of two watchers.
 - **The cost** is 3, which takes longer than a failure timeout, plus 0.05 for each machine of the job, plus 1 for each 100 MB that it holds. An abort also needs half of the unsaved seconds.
 
@@ -42,10 +43,15 @@ The exams, the witnesses, the timed transfers, the gauge of the processor and th
 - **That the weights need no help from the heartbeats.** A link of an eighth of the speed answers the few calls that it still gets almost in time. In the simulator its slowdown settled at 3 to 4, where it took items again, while its heartbeats were 2 to 10 times late.
   Merely to stop its recovery changed nothing. So late heartbeats now count as evidence, for a machine that is already below the weight 1. Two such links among eight then ran 6 items for 11, and 44 machines of changing speed took 83 s for 82.
   One run each on the throttled hosts then gave 1.27 times the ideal for `mixed`, and no rollback there, in `link` or in `moving`. In `mixed` one sound host was named too, late in the step.
+- **That the rounds see all lost time.** A root with 20% loss was once silent for a whole timeout. The rollback broke the round off, so those 6 s were on nobody's account, and the repeated work even forgave debt, since nobody waited in it.
+  So the machine that had cost most went last. In 2 of 150 seeds of `AMachineThatLosesPacketsIsOutUntilThatEnds` it was still in after 20 s: exactly the two with such a rollback. The weakness was old, and a shift of the schedule brought it into the test's three seeds.
+  To charge the false alarm mended one of the two. In the other the debt fell due while the copies were still being counted, which allows no abort, and it then had to wait for the next sync. So a debt that is due is now collected in any period in which the machine stands out.
+  With both, 600 of 600 seeds pass, four of them with a false alarm. The median is about 10 s. The worst is the test's own seed 3, at 19.9 s of the 20: its debt stood at 3.17 of 3.25 when the silence began.
 
 ## What is lost, and left
 
 - A processor that is slower but never stalls has no symptom but its lateness at syncs, which more work has too. Thieves take its items, but it sets the pace of a `share`.
+- An early suspicion that proves false is not charged, and a round that takes longer than two periods still counts as two.
 - The test of a link is absolute: 40 Mbit/s without a stall. A link of 400 Mbit/s among far faster ones passes it, and must fail a trial.
 - A slow disk or processor is tried again after 60 s, then 120, and each trial costs about 10 s.
 - A machine that carries 50 MB/s is excused its late heartbeats. A hot machine on a slower link with long queues is not, and no test has that case.

@@ -5,7 +5,7 @@
 #include <bit>
 
 #include "base/median.h"
-#include "cluster/health/debts.h"
+#include "cluster/membership/timeouts.h"
 #include "cluster/ownership/placer.h"
 #include "ledger/record/sick_leave.h"
 
@@ -34,6 +34,22 @@ std::string describe_awaited(const AwaitedList& list, const Roster& roster) {
   return texts.empty() ? "most machines" : fmt::format("{}", fmt::join(texts, ", "));
 }
 
+/// The false alarm that has ended the last generation, if a failure timeout has.
+std::optional<FalseAlarm> find_false_alarm(const wire::LedgerRecord& record, const Roster& roster,
+                                           const Settings& settings) {
+  const wire::Member* suspect = suspected_member(record);
+  if (suspect == nullptr) return {};
+  const wire::Suspicion& suspicion = *record.suspicions().rbegin();
+  const WorkerId suspected{static_cast<uint16_t>(suspicion.suspected())};
+  const WorkerId reporter{static_cast<uint16_t>(suspicion.reporter())};
+  if (!suspicion.was_silent() || suspicion.was_early() ||
+      suspect->process() != suspicion.suspected_process() || !roster.contains(suspected) ||
+      !roster.contains(reporter))
+    return {};
+  return FalseAlarm{{roster.member(suspected).machine, roster.member(reporter).machine},
+                    settings.failure_timeout};
+}
+
 }  // namespace
 
 Task<> Checkups::run() {
@@ -46,7 +62,10 @@ Task<> Checkups::run() {
   inherited.clear_awaited();
   follow(std::move(inherited));
   if (!can_compare) co_return;
-  if (!rounds_.parent()) scales_.emplace(peers_.roster(), slow_machines_.decision().weights());
+  if (!rounds_.parent()) {
+    scales_.emplace(peers_.roster(), slow_machines_.decision().weights());
+    false_alarm_ = find_false_alarm(ledger_.record(), peers_.roster(), context_.settings);
+  }
 
   const std::function<void(Part&, Part)> add = [](Part& into, const Part& other) {
     merge_vitals(into, other);
@@ -182,7 +201,7 @@ Task<> Checkups::decide(Part& all) {
   unsaved_periods_ += 1 - machines.usual_wait_share();
   const Time now = context_.loop.now();
   const Times times{period_of(context_.settings), now - std::exchange(decided_at_, now),
-                    unsaved_periods_};
+                    unsaved_periods_, std::exchange(false_alarm_, {})};
   if (slow_machines_.keeps_debts())
     settle_debts(slow_machines_.decision(), machines, peers_.roster(), times, decision);
   *decision.mutable_awaited() = find_awaited(slow_machines_.decision().awaited(), machines,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/health/awaited.h"
+#include "cluster/health/debts.h"
 #include "cluster/health/scales.h"
 #include "cluster/health/slow_machines.h"
 #include "cluster/health/vitals.h"
@@ -77,6 +78,7 @@ class Checkups {
   // On the root.
   std::optional<Scales> scales_;
   Time decided_at_ = context_.loop.now();
+  std::optional<FalseAlarm> false_alarm_;  // That began this generation, until the first decision.
   Epoch epoch_{};
   float unsaved_periods_ = 0;     // Those of this epoch, less the waits.
   uint32_t waiting_periods_ = 0;  // In which some worker has only waited in this epoch's rounds.

@@ -82,22 +82,29 @@ bool is_needed(int machine, const Comparison& machines) {
   return false;
 }
 
+/// The periods that a false alarm has cost, if this machine was at one end of it. The rounds don't
+/// show them: the rollback breaks one off, and nobody waits while the lost work is done again.
+float lost_by_false_alarm(int machine, const Times& times) {
+  if (!times.false_alarm || std::ranges::count(times.false_alarm->machines, machine) == 0) return 0;
+  return (1 - kFreeShare) * (1.0F * times.false_alarm->silence / times.period);
+}
+
 }  // namespace
 
 void settle_debts(const Decision& last, const Comparison& machines, const Roster& roster,
                   const Times& times, Decision& decision) {
   const float elapsed = std::min(kMostPeriodsAtOnce, 1.0F * times.elapsed / times.period);
-  const float lost = elapsed * (machines.usual_wait_share() - kFreeShare);
-  const std::map<int, wire::Sickness> culprits =
-      lost > 0 ? find_culprits(machines, roster, decision) : std::map<int, wire::Sickness>();
+  const float lost = elapsed * std::max(0.0F, machines.usual_wait_share() - kFreeShare);
+  const std::map<int, wire::Sickness> culprits = find_culprits(machines, roster, decision);
   float most_overdue = 0;
   for (int machine = 0; machine < machines.machines(); ++machine) {
     const uint32_t worker = raw(roster.members_on(machine).front().id);
     const auto old = std::ranges::find(last.debts(), worker, &Debt::worker);
     const auto culprit = culprits.find(machine);
+    const float charge = culprit == culprits.end() ? 0 : lost + lost_by_false_alarm(machine, times);
     // The more machines hold the job up, the less it gains by dropping one.
     const float periods = (old != last.debts().end() ? old->periods() : 0) +
-                          (culprit != culprits.end() ? lost / float(culprits.size()) : -kForgiven);
+                          (charge > 0 ? charge / float(culprits.size()) : -kForgiven);
     if (periods <= 0) continue;
     const float due = periods_to_remove(machine, machines, times.period);
     const float due_for_abort = std::max(due, (1 - kFreeShare) * times.unsaved_periods);
@@ -107,7 +114,8 @@ void settle_debts(const Decision& last, const Comparison& machines, const Roster
     debt.set_periods(std::min(periods, due_for_abort + kDebtOfDrain));
 
     if (culprit == culprits.end()) continue;
-    if (periods >= kDebtToRelieve) relieve(worker, culprit->second, decision);
+    if (charge > 0 && periods >= kDebtToRelieve) relieve(worker, culprit->second, decision);
+    // A debt that is due is collected even if nobody waits now, as just after a rollback.
     if (periods - due <= most_overdue) continue;
     most_overdue = periods - due;
     *decision.mutable_removal() = culprit->second;

@@ -6,15 +6,25 @@
 // job with full disks bears even many slow ones (journal/taking-a-machine-out.md).
 #pragma once
 
+#include <array>
+#include <optional>
+
 #include "cluster/health/vitals.h"
 #include "rpc/roster.h"
 
 namespace epocharray::health {
 
+/// A silence between two machines that has rolled the job back, although both are still there.
+struct FalseAlarm {
+  std::array<int, 2> machines;  ///< Either end may be at fault.
+  Duration silence;
+};
+
 struct Times {
   Duration period;
   Duration elapsed;       ///< Since the last decision. A bad link delays the rounds themselves.
   float unsaved_periods;  ///< The work that an abort would lose.
+  std::optional<FalseAlarm> false_alarm = {};  ///< Since the last decision.
 };
 
 /// Takes the debts from `last`, and the weights from `decision`. Sets the debts in `decision`,

@@ -37,7 +37,8 @@ class Debts : public testing::Test {
   void play(int periods) {
     for (int period = 0; period < periods; ++period) {
       Decision next = weights_;
-      settle_debts(decision_, Comparison(all_), *roster_, {1s, 1s, unsaved_periods_}, next);
+      settle_debts(decision_, Comparison(all_), *roster_,
+                   {1s, 1s, unsaved_periods_, std::exchange(false_alarm_, {})}, next);
       decision_ = std::move(next);
     }
   }
@@ -52,6 +53,7 @@ class Debts : public testing::Test {
   Part all_;
   Decision weights_, decision_;
   float unsaved_periods_ = 0;
+  std::optional<FalseAlarm> false_alarm_;
 };
 
 TEST_F(Debts, AMachineForWhichAllWaitGoesJustAfterAFailureTimeout) {
@@ -105,6 +107,24 @@ TEST_F(Debts, HiccupsDoNotAddUp) {
   }
 }
 
+TEST_F(Debts, AFalseAlarmIsChargedToTheEndThatIsSlowThoughNobodyWaitsAfterIt) {
+  start(5);
+  slow_down(3);
+  for (Vitals& vitals : *all_.mutable_vitals()) vitals.set_wait_share(0);
+  const auto roll_back_between = [&](int one, int other) {
+    false_alarm_ = FalseAlarm{{one, other}, 5s};
+    play(1);
+  };
+  roll_back_between(1, 2);
+  EXPECT_EQ(decision_.debts_size(), 0);
+  roll_back_between(1, 3);
+  EXPECT_EQ(decision_.debts_size(), 1);
+  EXPECT_FALSE(decision_.has_removal());
+  roll_back_between(3, 2);
+  EXPECT_TRUE(decision_.may_abort());
+  EXPECT_EQ(decision_.removal().machine(), roster_->machine_name(roster_->members()[3].id));
+}
+
 TEST_F(Debts, NoneGoesIfManyAreSlow) {
   start(400);
   for (int machine = 0; machine < 35; ++machine) slow_down(machine);
@@ -133,6 +153,17 @@ TEST_F(Debts, AMachineIsOnlyDrainedWhileAnotherMachineLacksCopies) {
   all_.mutable_vitals(1)->set_lacks_copies(true);
   EXPECT_EQ(periods_until(&Decision::may_abort), kNever);
   EXPECT_TRUE(decision_.has_removal());
+}
+
+TEST_F(Debts, ADebtThatIsDueIsCollectedOnceTheCopiesAreThereThoughNobodyWaits) {
+  start(5);
+  slow_down(3);
+  all_.mutable_vitals(1)->set_lacks_copies(true);
+  play(10);
+  all_.mutable_vitals(1)->set_lacks_copies(false);
+  for (Vitals& vitals : *all_.mutable_vitals()) vitals.set_wait_share(0);
+  play(1);
+  EXPECT_TRUE(decision_.may_abort());
 }
 
 }  // namespace

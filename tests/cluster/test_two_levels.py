@@ -18,7 +18,8 @@ def lose_a_machine(store, program, phase="refine "):
 
 
 def digest_of(job):
-    digest, = re.findall(r"digest (\d+)", job.stdout)
+    """The program asks for its rank outside phases, so a loss may repeat its end."""
+    digest, = set(re.findall(r"digest (\d+)", job.stdout))
     return digest
 
 

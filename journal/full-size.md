@@ -108,3 +108,4 @@ The run cost 380 core-hours. Later changes answer 1 and 2, and keep one copy of 
 6. With rarer saves, even disks, reads that avoid a thief's victim, the cheaper requests and the new disk format, does the job now take at most 1.0 par, with one machine destroyed in the second step?
 7. What do the remaining standstills and the short phases wait for, by the log of each sync?
 8. What do `sync` and `mixed` give now?
+9. (Asked once the job had ended, slower than before.) Is that this set of machines, or the changes since 075644ba? Only that commit's load and sort on the same machines can tell.

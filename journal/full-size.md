@@ -109,3 +109,49 @@ The run cost 380 core-hours. Later changes answer 1 and 2, and keep one copy of 
 7. What do the remaining standstills and the short phases wait for, by the log of each sync?
 8. What do `sync` and `mixed` give now?
 9. (Asked once the job had ended, slower than before.) Is that this set of machines, or the changes since 075644ba? Only that commit's load and sort on the same machines can tell.
+
+At b48d1fe3, on a new set, in the same shape. Par was 555 to 1,209 s on ten idle machines, with a median of 619; they sent 48 to 214 MB/s.
+
+**A first start was given up after four minutes.** The network itself had lost the links between one machine and 13 others. Each time a peer found that machine silent for 15 s, the job rolled back, and each time it was let in again, since it reached all the rest.
+It stayed out only after the third time. One more broken link, between two other machines, cost a fourth rollback. The first lost 73 s, since the load now makes no save. That machine was replaced, and the job began again.
+So a broken link is still a machine's failure, found late and forgiven twice. Writes that must pass through it should move, as those behind a slow link do.
+
+**The job then finished with right answers, and the same digest of neighbours. It took 822 s, or 1.33 par.** That is slower than the first run.
+
+| | This run | The first | Mark |
+|---|---|---|---|
+| Load; sort; the three steps, s | 146; 142; 191, 213, 125 | 143; 136; 181, 168, 105 | |
+| Idle cores; stolen | 30%; 11% | 32%; 10% | 20% |
+| The longest standstill, s | 27 | 17 | 10 |
+| The fullest disk over the mean | 1.11 | 1.17 | 1.1 |
+| Machines of a weight below 1 in the load; in step 3 | 116; 57 | 78; 26 | |
+| Bytes a point sent; extents moved | 255; 23,276 | 228; 13,844 | |
+| Other rollbacks | none | none | none |
+| `mixed`: million checkouts a second; its load, s | 1.41; 149 | 1.93; 104 | 2 |
+
+`sync` was not run again, since nothing had changed for it. The empty syncs within the job took 100 to 250 ms.
+
+**This set had half as many slow machines again, or more.** On the same machines 075644ba took 123 s for the load and 178 for the sort, so 301 where the new code takes 288. One run each:
+
+| | Load's loop, s | ... threads waiting for writes | Sort's loop, s | ... for others | Fullest disk |
+|---|---|---|---|---|---|
+| 075644ba | 106 | 28% | 157 | 33% | 1.23, after the sort |
+| b48d1fe3 | 127 | 40% | 121 | 1% | 1.11 |
+
+So the sort's saves are gone, but the load has become slower. Our guess is [the even disks](even-disks.md), which send backups to the emptier machines, and those are the slow ones. The steps and `mixed` were not compared.
+
+**What the job waits for now,** by the log of each sync, the largest first:
+
+| | Seconds | |
+|---|---|---|
+| The steps' tails | about 20 each | In step 1 half of the machines had ended their last item 20 s before the last did. Those last items are mostly stolen, take 8 s for the usual 5, and one took 58. |
+| The loss | about 40 | It was noticed after 5.5 s, and 32 s of work were unsaved. Three handed-back items then took a round each. |
+| The ends of the load and the sort | 19 and 8 | The load's last drain took 10 s, behind one link and one disk. Then one prepare took 3.7 s, and the commit 2.2. |
+| Short phases before the sort | 11 before the load, 19 after it | Counting the buckets took 7.9 s, mostly in the body; indexing the runs 7.7, of which one disk's prepare took 5; cutting the partitions 4.8; the root's first cut 2.2. |
+| Waiting for writes while the work flows | 40% of the threads' time in the load, 24% in the sort | The load sends 47 bytes a point for 35, as slow machines' extents move. |
+
+Without any of the first four the job would take about 670 s. So on such a set the mark also needs fewer bytes: the tunnels and the hypervisor take a third of the cores.
+
+**Wrong guesses.** From 100 machines we had estimated 640 to 660 s, and that no short phase waits for a disk. Fewer saves gained less than they had seemed to cost, perhaps since slow machines had caught up during them.
+
+The two starts, `mixed` and the comparison cost 580 core-hours.

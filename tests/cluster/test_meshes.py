@@ -15,6 +15,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 import numpy_meshes as oracle
 from harness import BUILD, EPOCHARRAY, ROOT, wait_until
 from test_searches import strike_until_it_ends
+from test_stale_output import HOLDING, Hold
 
 BOX = np.array([2, 1.5, 1.25])
 IN_BOX = ("--box", "2,1.5,1.25")
@@ -312,6 +313,7 @@ COMMANDS = {
 @pytest.mark.parametrize("name", COMMANDS)
 def test_lost_machines_change_no_bit(start, folder, points, name):
     start(*COMMANDS[name], "-o", "clean.h5", *ONE).succeeds()
+    Hold(folder, "write")
     job = start(
         *COMMANDS[name],
         "-o",
@@ -330,6 +332,7 @@ def test_lost_machines_change_no_bit(start, folder, points, name):
         "16KiB",
         "--max-restarts",
         100,
+        env=HOLDING,
     )
     strike_until_it_ends(job, folder / "store")
     assert (folder / "out.h5").read_bytes() == (folder / "clean.h5").read_bytes()
@@ -339,7 +342,8 @@ def test_lost_machines_change_no_bit(start, folder, points, name):
 def test_a_killed_command_resumes(start, folder, points, name):
     start(*COMMANDS[name], "-o", "clean.h5", *ONE).succeeds()
     words = (*COMMANDS[name], "-o", "out.h5", "--dir", "store", *TINY_CACHES)
-    first = start(*words)
+    Hold(folder, "write")  # Or the job could end before we look.
+    first = start(*words, env=HOLDING)
 
     def has_saved_ten_phases():
         """If so, one machine is left stopped, so that the job can't end."""

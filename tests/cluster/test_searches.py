@@ -303,10 +303,15 @@ def test_bad_options_are_refused(start, folder, words, complaint):
 # ---- Failures
 
 def strike_until_it_ends(command, store):
-    """Loses a machine with its disk, and then kills one whenever the job has got a little further."""
+    """Loses a machine with its disk, and then kills one whenever the job has got a little further.
+    A job that could end before we look needs a Hold of `write`. That ends after the first loss."""
+    held = store.parent / "held.write"
+
     def creep_to(phases, machine):
         """The machine is left stopped, so the job can't end while we look. False if it has ended."""
         def has_got_there():
+            if phases > 10 and held.exists() and held.read_text():
+                held.unlink()
             command.signal_machine(machine, signal.SIGSTOP)
             saved = subprocess.run([EPOCHARRAY, "ls", "--dir", store, "--json"], capture_output=True).stdout
             if command.process.poll() is not None or (saved and json.loads(saved)["saved_phases"] >= phases):

@@ -313,7 +313,7 @@ COMMANDS = {
 @pytest.mark.parametrize("name", COMMANDS)
 def test_lost_machines_change_no_bit(start, folder, points, name):
     start(*COMMANDS[name], "-o", "clean.h5", *ONE).succeeds()
-    Hold(folder, "write")
+    Hold(folder, "rename")
     job = start(
         *COMMANDS[name],
         "-o",
@@ -342,7 +342,7 @@ def test_lost_machines_change_no_bit(start, folder, points, name):
 def test_a_killed_command_resumes(start, folder, points, name):
     start(*COMMANDS[name], "-o", "clean.h5", *ONE).succeeds()
     words = (*COMMANDS[name], "-o", "out.h5", "--dir", "store", *TINY_CACHES)
-    Hold(folder, "write")  # Or the job could end before we look.
+    Hold(folder, "rename")  # Or the job could end before we look.
     first = start(*words, env=HOLDING)
 
     def has_saved_ten_phases():

@@ -304,8 +304,8 @@ def test_bad_options_are_refused(start, folder, words, complaint):
 
 def strike_until_it_ends(command, store):
     """Loses a machine with its disk, and then kills one whenever the job has got a little further.
-    A job that could end before we look needs a Hold of `write`. That ends after the first loss."""
-    held = store.parent / "held.write"
+    A job that could end before we look needs a Hold of `rename`, which the first loss ends."""
+    held = store.parent / "held.rename"
 
     def creep_to(phases, machine):
         """The machine is left stopped, so the job can't end while we look. False if it has ended."""

@@ -74,3 +74,11 @@ Nobody has tried: checkpoints or stores on NFS; btrfs; cgroups' limits; a really
 - Seen: a nearly empty sync of 400 machines took 200 ms, where an earlier set took 92. It made 423 fsyncs, one for each machine.
 - Seen at 32^3: individual steps gave 1 to 5% more power than global ones beyond k = 3 h/Mpc. At 64^3 they agree within 0.4%.
 - Seen: three cases of snapshots in tests/outside/tools/test_storms.py, which CI does not run, differ in `.out.npy.snapshots`. One fails alike in 0.3.0.
+
+## From disk format 6, going back, and the second run on 400
+
+- Seen: eight threads that each gather 2 million random words take 47 to 54 MiB beyond a cache of 128, where 075644ba takes 36 to 39. The bound is 48. It is not the number of reads in one answer, which is at most 32. The line cache and the threads' own replies came in between.
+- Seen: 86% full disks, of which some had been emptied, ended a job with `OutOfDisk` in 1 of 4 runs on a crowded host, also at 075644ba.
+- Seen: [a few broken links](../full-size.md#400-machines-again) cost three rollbacks of 15 s and more each.
+- Seen in three pairs of runs: the dense sums of `bench sparse` ran at 0.83 of their former rate. The benchmark has gained a part before them.
+- Read: with `--may-go-back`, a job ends, and erases nothing, if its new ledger is lost before the restore commits. If the checkpoint proves damaged, the launcher still advises going back to it.

@@ -11,3 +11,6 @@
 **Test.** `test_a_program_that_repeats_its_syncs_and_is_then_killed_for_its_memory_ends` in tests/python/test_exit_codes.py.
 
 **Cost.** A lone worker that calls `sync` itself gets `--max-restarts` in all, as at cf3b00f3. Nothing outside the program can tell whether it resumes. Phases are not affected.
+
+**A second cause.** The test failed in 1 run of 40. "Older" first meant a member that the ledger had listed when this process started. But a dying worker may still register for the view change, and then each of the two new processes took the other side for older.
+Now the sync itself says whether any of its workers has synced before.

@@ -181,9 +181,7 @@ void Worker::drop_connections_to_former_members() {
   }
   seams_.network.keep_only(staying);
   peer_processes_ = processes_of(ledger_.record());
-  if (served_ != Generation{} || staying.empty()) return;
-  joined_older_workers_ = true;
-  abort_state_.failures().fall_behind();
+  if (served_ == Generation{} && !staying.empty()) abort_state_.failures().fall_behind();
 }
 
 /// Ends the generation, learns from the ledger whether its last epoch committed, and sets the cause
@@ -555,6 +553,7 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
   throw_missed_failure();
   const uint64_t commits = durable_state_->commits();
   const Time deadline = context_.loop.now() + patience;
+  contribution.set_includes_veteran(has_synced_ && contribution.step().kind() != wire::Step::PHASE);
   while (!try_begin_sync(contribution, reads)) {
     if (context_.loop.now() >= deadline) {
       throw UsageError(fmt::format("worker {} came to a sync with checkouts still held",
@@ -570,6 +569,8 @@ Task<wire::Outcome> Worker::sync(wire::Outcome contribution, Reads reads, Durati
   }
   co_await wait_for_confirmation();
   const bool is_of_phase = durable_state_->last_outcome().step().kind() == wire::Step::PHASE;
+  if (!std::exchange(has_synced_, true))
+    joined_older_workers_ = durable_state_->last_outcome().includes_veteran();
   if (is_of_phase || joined_older_workers_) hooks_.has_committed(is_of_phase);
   co_return durable_state_->last_outcome();
 }

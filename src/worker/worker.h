@@ -293,7 +293,8 @@ class Worker {
   MachineNames lacking_voter_;  // As in CommitPoint.
   std::optional<Ending> ending_;
   bool ends_saved_run_ = false;  // The job has run the last commit's program to its end.
-  bool joined_older_workers_ = false;
+  bool has_synced_ = false;
+  bool joined_older_workers_ = false;  // Its first sync was not the first of all others.
   bool has_run_ = false;
   Scope scope_;
 };

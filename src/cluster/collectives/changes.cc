@@ -144,6 +144,7 @@ void combine(wire::Changes& into, wire::Changes other, const Roster& roster) {
   combine_by_name(*outcome.mutable_reductions(), *other.mutable_outcome()->mutable_reductions());
   combine_by_name(*outcome.mutable_attributes(), *other.mutable_outcome()->mutable_attributes());
   outcome.set_setup_edits(std::min(outcome.setup_edits(), other.outcome().setup_edits()));
+  if (other.outcome().includes_veteran()) outcome.set_includes_veteran(true);
   if (outcome.has_own_sync()) combine(*outcome.mutable_own_sync(), other.outcome().own_sync());
   check_size(outcome);
   into.set_writer(std::max(into.writer(), other.writer()));

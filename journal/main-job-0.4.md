@@ -1,6 +1,7 @@
 # The main job against 0.3.0
 
 All changes together, at ad25f2a7, on a quiet Zen 3 VM of 32 cores: three rounds in turn, with a new seed. Their own entries say what each gains by itself.
+[The last part](#again-at-bcbb57a9) has a later measurement.
 
 | Change | By itself |
 |---|---|
@@ -85,3 +86,99 @@ All exited 0 and wrote 1,200,004,096 bytes. CPU is the shell's user + sys.
 - The new version's 12-step runs came after its two extra cases; 0.3.0's came straight after nbody.
 - nbody's output was not compared body by body. Its energy is almost all kinetic, so the energy change says little about forces.
 - Whole-run wall times are not comparable, since the new version ran more cases.
+
+## Again at bcbb57a9
+
+Two comparisons, each on its own quiet EPYC VM of 32 cores: three rounds in turn, the older commit first, with no warm-up and a new seed. Both commits were built by `make ARROW=`.
+Every run's checks passed, and every job's neighbour digest was 8bad2db066dba243. No round waited more than 6.1 s for the host's CPUs.
+
+### Against 0.3.0 (ab837e44)
+
+On a Zen 3, with 60,397,977 points and no recoveries.
+
+    $E bench job --seed 5843 --json
+    $E bench job --seed 5843 --json --unkind
+
+| case | commit | run | seconds | cpu_seconds | written | read | sent | peak_disk_over_array | rss_over_cache_mib | force_rms_error |
+|---|---|---|---|---|---|---|---|---|---|---|
+| default | 0.3.0 | 1 | 23.924 | 310.36 | 392.64 | 241.68 | 193.81 | 2.6507 | 31.66 | 0.00052507 |
+| default | 0.3.0 | 2 | 26.009 | 305.81 | 392.65 | 244.71 | 196.13 | 2.6841 | 31.977 | 0.00052507 |
+| default | 0.3.0 | 3 | 27.266 | 321.61 | 392.76 | 245.81 | 194.83 | 2.6499 | 32.738 | 0.00052507 |
+| default | new | 1 | 21.738 | 274.81 | 322.04 | 211.41 | 157.5 | 2.6404 | 35.629 | 0.0005459 |
+| default | new | 2 | 18.946 | 282.48 | 322.07 | 214.93 | 159.08 | 2.6627 | 37.852 | 0.0005459 |
+| default | new | 3 | 21.261 | 281.03 | 322.07 | 213.55 | 159.09 | 2.6575 | 35.59 | 0.0005459 |
+| unkind | 0.3.0 | 1 | 32.726 | 325.12 | 527.75 | 296.7 | 266.51 | 2.7876 | 31.105 | 0.0005433 |
+| unkind | 0.3.0 | 2 | 34.049 | 334.64 | 527.67 | 298.8 | 267.53 | 2.8027 | 31.398 | 0.0005433 |
+| unkind | 0.3.0 | 3 | 37.405 | 346.11 | 527.73 | 301.25 | 267.49 | 2.798 | 32.715 | 0.0005433 |
+| unkind | new | 1 | 26.364 | 296.57 | 393.86 | 267.93 | 200.96 | 2.7429 | 36.004 | 0.00054137 |
+| unkind | new | 2 | 27.797 | 307.01 | 394.19 | 267.91 | 200.5 | 2.734 | 35.695 | 0.00054137 |
+| unkind | new | 3 | 26.768 | 288.93 | 393.83 | 266.62 | 198.48 | 2.7393 | 34.559 | 0.00054137 |
+| default | medians, new over 0.3.0 | | 0.817 | 0.905 | 0.820 | 0.873 | 0.817 | 1.003 | 1.114 | 1.040 |
+| unkind | medians, new over 0.3.0 | | 0.786 | 0.886 | 0.746 | 0.897 | 0.750 | 0.979 | 1.137 | 0.996 |
+
+- The default job's ratio of seconds is what it was at ad25f2a7, and so are its bytes. Its second step took 7.8 s in two runs and 4.8 s in the other, which is about their whole spread.
+- `--unkind` meets its mark of 0.8 by the medians, but the three pairs gave 0.81, 0.82 and 0.72.
+- A worker takes about 4 MiB more beyond its cache than 0.3.0's, where it took 1 to 2 more at ad25f2a7. The mark was no more. We have not looked for the cause.
+- **No longer job was timed.** Neither 12 steps nor 6 fitted the time that we had. Nor was `nbody` run again.
+
+### Against 075644ba: has the work since made anything slower?
+
+[waiting-for-ones-own-reply.md](waiting-for-ones-own-reply.md) suspected scans, and workers of 16 threads. **Neither is slower.**
+
+    S="--seed 5843 --json"
+    $E bench job $S --steps 1 -n 60397977 --workers 8 --machines 4 --threads 4 --cache 256MiB   # 8 x 4
+    $E bench job $S --steps 1 -n 60397977 --workers 2 --machines 2 --threads 16 --cache 1GiB    # 2 x 16
+    $E bench read --pattern scan $S
+    $E bench mixed --seconds 10 $S
+    $E bench sparse $S
+    PYTHONPATH=$PWD/build/python $E run --workers 4 --threads 1 --cache 64MiB -- /usr/bin/python3 NEW/bench/slices/rectangles.py
+    $E bench walk --steps 10000 --writes 0.25 $S                                                # 8 x 1, new only
+    $E bench walk --steps 10000 --writes 0.25 --workers 2 --machines 2 --threads 4 --cache 256MiB $S   # 2 x 4, new only
+
+`NEW` is the checkout of bcbb57a9. The figures of rectangles are means of the four workers, and that script has fixed seeds.
+
+| Rounds 1, 2, 3 | 075644ba | bcbb57a9 | Ratio of medians |
+|---|---|---|---|
+| 8 x 4: seconds | 7.86, 8.46, 11.26 | 7.69, 8.83, 8.86 | 1.04 |
+| ... CPU seconds | 150.5, 145.1, 196.7 | 137.8, 142.8, 157.9 | 0.95 |
+| ... MiB beyond the cache | 11.1, 13.8, 13.2 | 16.5, 15.1, 13.3 | 1.14 |
+| ... medians of bytes a point: written; read; sent | 185.2; 90.6; 97.8 | 185.2; 91.0; 98.1 | 1.00 |
+| 2 x 16: seconds | 13.2, 11.0, 13.74 | 9.87, 9.52, 11.67 | 0.75 |
+| ... CPU seconds | 144.2, 145.5, 172.6 | 138.6, 137.2, 150.8 | 0.95 |
+| ... MiB beyond the cache | -86, -97, -93 | -96, -89, -86 | |
+| ... medians of bytes a point: written; read; sent | 185.9; 75.3; 87.4 | 185.9; 75.0; 87.2 | 1.00 |
+| Scans: MB/s | 3,709, 3,249, 2,955 | 3,640, 3,607, 3,020 | 1.11 |
+| ... CPU seconds for a GB | 1.78, 1.90, 2.17 | 1.84, 1.72, 1.98 | 0.96 |
+| `mixed`: million checkouts a second | 1.17, 1.35, 1.24 | 1.58, 1.49, 1.35 | 1.20 |
+| ... p99 in us | 172, 179, 165 | 133, 135, 130 | 0.77 |
+| ... CPU us for a checkout | 10.1, 10.6, 9.8 | 9.3, 9.6, 9.1 | 0.92 |
+| ... MiB beyond the cache | 28.2, 28.1, 28.1 | 29.0, 29.6, 29.7 | **1.05** |
+| `sparse`: thousand rows gathered a second, at first | 350, 353, 325 | 539, 392, 538 | 1.54 |
+| ... after ten epochs | 198, 194, 196 | 490, 385, 468 | 2.39 |
+| ... disk bytes over those asked for, at first | 7.14, 7.15, 7.18 | 4.47, 4.48, 4.47 | 0.63 |
+| ... after ten epochs | 13.6, 13.6, 13.7 | 5.58, 5.59, 5.58 | 0.41 |
+| ... `scatter`: seconds for an epoch | 0.221, 0.245, 0.250 | 0.134, 0.176, 0.135 | 0.55 |
+| ... its bytes written over those changed | 13.57 in each | 12.06 in each | 0.89 |
+| ... `accumulate` on rows: bytes written; read, over those changed | | 10.9; 42 in each | |
+| ... million sums of 8 bytes a second | 37.3, 32.3, 30.2 | 32.9, 25.5, 26.8 | **0.83** |
+| ... their time over that in memory | 7.0, 6.6, 6.8 | 5.6, 6.4, 11.4 | 0.93 |
+| Rectangles: CPU us for an update, with the sync | 1,306, 1,237, 1,360 | 447, 460, 406 | 0.34 |
+| ... NumPy's | 14.6, 15.1, 13.0 | 14.8, 12.5, 10.9 | |
+| ... CPU us for a cached read | 27.9, 26.7, 29.7 | 12.4, 9.9, 9.9 | 0.35 |
+
+The jobs' peak disk was 2.26 to 2.27 times the array, and their force errors 4.855e-4 and 5.076e-4, on both commits. The ranges overlap for the seconds of both shapes and for scans, so we claim no gain there.
+With one step, 2 x 16 takes 1.12 times as long as 8 x 4 by the medians, and 1.08 to 1.32 by rounds. The mark, for three steps, is 1.1.
+
+**The sums of 8 bytes may be slower:** they were in all three pairs. But the new benchmark runs its sums on rows just before them, and the old one has no such part. `bench sparse --only sums` would decide it, and was not run.
+
+| `bench walk`, rounds 1, 2, 3 | 8 x 1 | 2 x 4 |
+|---|---|---|
+| Misses for a read | 0.59 | 0.44 |
+| CPU us for a miss | 339, 331, 307 | 322, 378, 325 |
+| Disk bytes for a miss | 5,827, 5,843, 5,865 | 31,900, 36,980, 33,050 |
+| CPU us for a small write; its wait for a claim | 180, 178, 174; 66, 70, 70 | 160, 200, 148; 80, 101, 72 |
+| ... if announced | 116, 104, 97; 0.9, 1.1, 1.2 | 125, 120, 120; 1.3, 2.1, 1.6 |
+| Thousand checkouts a second | 48.0, 44.0, 53.9 | 39.8, 32.9, 38.9 |
+| p99 in us | 630, 644, 542 | 835, 1,037, 854 |
+
+With two machines each has every block, so 2 x 4 reads nothing from a peer, and the two columns don't show what threads alone cost. **Its misses read half a block on average,** for a mark of 8 KiB. We have not looked for the cause.
